@@ -9,7 +9,7 @@
 **Fix:** A session records the indexes of its suspended queries until its transaction ends, and the command polls all coordinators for them before it deletes the entries.
 The deadlock detector does not see that wait, so it ends if the reader itself keeps waiting for a lock. That cursor then still gets 40001.
 
-**Open:** `REINDEX` without `CONCURRENTLY` holds its locks while it would wait, so it does not (`test_ordered_cursor_survives_reindex`).
+`REINDEX` without `CONCURRENTLY` [got that wait later](reindex-fails-cursor.md).
 
 **Cost:** The command waits for such transactions, as in PostgreSQL, and can give 55P03 after `lock_timeout`.
 

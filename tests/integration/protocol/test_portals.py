@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.concurrency import wait_until
 from harness.promises import check_equal, known_bug
 from harness.statements import receive_sqlstate, run_statement, send_statement, try_statement
 from harness.wire_client import (
@@ -160,14 +161,61 @@ def test_concurrent_index_drop_does_not_wait_for_blocked_cursor(database):
     check_equal(receive_sqlstate(reader), "00000")
 
 
-@known_bug
-def test_ordered_cursor_survives_reindex(database):
-    """PostgreSQL's REINDEX waits for the cursor."""
+@pytest.mark.parametrize("target", ["INDEX by_code", "TABLE events"])
+def test_ordered_cursor_survives_reindex(database, target):
+    """ISO-5: as in PostgreSQL, REINDEX waits for the cursor."""
     reader, migration = database.open_connection(), database.open_connection()
     declare_ordered_cursor(reader)
-    migration.execute("SET lock_timeout = '10s'")
-    try_statement(migration, "REINDEX INDEX by_code")
+    migration.execute("SET lock_timeout = '1s'")
+    check_equal(try_statement(migration, f"REINDEX {target}"), "55P03")
+    migration.execute("RESET lock_timeout")
+    send_statement(migration, f"REINDEX {target}")
+    check_equal(try_statement(reader, "MOVE ALL FROM codes; COMMIT"), None)
+    check_equal(receive_sqlstate(migration), "00000")
+
+
+def test_reindex_waits_for_cursor_that_starts_during_build(database):
+    """A writer delays the build until the cursor exists."""
+    reader, writer, migration = (database.open_connection() for _ in range(3))
+    declare_ordered_cursor(reader)
+    reader.execute("COMMIT")
+    writer.execute("BEGIN; UPDATE events SET code = 0 WHERE id = 1")
+    send_statement(migration, "REINDEX INDEX by_code")
+    wait_until(lambda: reader.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount)
+    reader.execute("BEGIN; DECLARE codes CURSOR FOR SELECT code FROM events ORDER BY code")
+    writer.execute("COMMIT")
+    check_equal(receive_sqlstate(migration, timeout_seconds=2), None)
+    check_equal(try_statement(reader, "MOVE ALL FROM codes; COMMIT"), None)
+    check_equal(receive_sqlstate(migration), "00000")
+
+
+@known_bug
+def test_cursor_starts_before_commit_of_reindex(database):
+    """In PostgreSQL, DECLARE waits for that commit."""
+    reader, migration = database.open_connection(), database.open_connection()
+    declare_ordered_cursor(reader)
+    reader.execute("COMMIT")
+    migration.execute("BEGIN; REINDEX INDEX by_code")
+    send_statement(reader, "BEGIN; DECLARE codes CURSOR FOR SELECT code FROM events ORDER BY code")
+    has_declared = receive_sqlstate(reader, timeout_seconds=60)
+    migration.execute("COMMIT")
+    assert (has_declared or receive_sqlstate(reader)) == "00000"
     check_equal(try_statement(reader, "MOVE ALL FROM codes"), None)
+
+
+@pytest.mark.parametrize("statement", [
+    "TABLE notes", "INSERT INTO notes VALUES (1)", "COMMENT ON TABLE events IS 'log'",
+])
+def test_reindex_does_not_wait_for_blocked_cursor(database, statement):
+    """The cursor's transaction waits for a lock of the migration."""
+    reader, migration = database.open_connection(), database.open_connection()
+    migration.execute("CREATE TABLE notes (id int)")
+    declare_ordered_cursor(reader)
+    migration.execute("BEGIN; LOCK notes; COMMENT ON TABLE events IS 'journal'")
+    send_statement(reader, statement)
+    migration.execute("SET statement_timeout = '100s'")
+    check_equal(try_statement(migration, "REINDEX INDEX by_code; COMMIT"), None)
+    check_equal(receive_sqlstate(reader), "00000")
 
 
 def test_cursor_with_calls_reads_table_after_own_ddl(database):

@@ -123,7 +123,7 @@ class ConcurrentIndexChange {
       established_state = stored->state;
       // No statement starts to scan the index in this state.
       if (established_state == IndexState::kDroppingDeleteOnly)
-        co_await wait_for_index_readers(session_, index.id);
+        co_await wait_for_index_readers(session_, std::vector(1, index.id));
     }
     // Writers that still had the index can have written tombstones after its removal.
     co_await run_own_transaction(

@@ -8,6 +8,7 @@
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/indexes/concurrent_index_ddl.h"
+#include "coordinator/commands/indexes/index_readers.h"
 #include "coordinator/commands/indexes/index_storage.h"
 #include "coordinator/schema/locks/definition_locks.h"
 #include "coordinator/state/session_computation.h"
@@ -79,6 +80,19 @@ Task<LockedIndex> lock_index(SessionContext& session, const ast::TableName& name
     if (session.transaction.is_repeatable_read()) break;
   }
   co_return LockedIndex{};
+}
+
+// Waits for the cursors that read what a REINDEX without CONCURRENTLY replaces.
+Task<> wait_for_replaced_readers(SessionContext& session, const ast::ReindexStatement& statement,
+                                 const LockedIndex& locked) {
+  if (statement.is_concurrent || !is_shared_relation(locked.table)) co_return;
+  std::vector<RelationId> index_ids;
+  if (locked.index == nullptr && has_global_primary_key(*locked.table))
+    index_ids.push_back(locked.table->primary_key_index_id);
+  for (const IndexDescriptor& index : locked.table->indexes) {
+    if (statement.is_table || &index == locked.index) index_ids.push_back(index.id);
+  }
+  if (!index_ids.empty()) co_await wait_for_index_readers(session, std::move(index_ids));
 }
 
 Task<> drop_locked_index(SessionContext& session, LockedIndex locked, std::string name,
@@ -294,6 +308,8 @@ Task<> rebuild_indexes(SessionContext& session, TransactionBlock& block,
     throw SqlError(SqlState::kFeatureNotSupported,
                    "REINDEX CONCURRENTLY of a global primary key is not supported");
   }
+  // This wait blocks no writer, unlike the one for the cursors that start during the build.
+  co_await wait_for_replaced_readers(session, statement, locked);
   if (locked.index == nullptr) table = co_await rebuild_primary_key(session, table);
   for (uint32_t position = 0; position < locked.table->indexes.size(); ++position) {
     const IndexDescriptor& index = locked.table->indexes[position];
@@ -308,6 +324,7 @@ Task<> rebuild_indexes(SessionContext& session, TransactionBlock& block,
       table = co_await rebuild_table_index(session, table, position);
     }
   }
+  co_await wait_for_replaced_readers(session, statement, locked);
 }
 
 }  // namespace tessera

@@ -14,18 +14,23 @@ constexpr Duration kMaxPollInterval = 500ms;
 
 }  // namespace
 
-Task<> wait_for_index_readers(SessionContext& session, RelationId index_id) {
+Task<> wait_for_index_readers(SessionContext& session, std::vector<RelationId> index_ids) {
   const Duration lock_timeout = session.settings.get_values().lock_timeout;
   const TimePoint start_time = session.get_time();
   std::set<int32_t> blocked_process_ids;
+  // The process ids and start times of the transactions that the first poll has found.
+  std::set<std::pair<int32_t, int64_t>> initial_readers;
   for (Duration interval = kFirstPollInterval;;
        interval = std::min(2 * interval, kMaxPollInterval)) {
     const proto::SessionActivityResponse activity = co_await fetch_locking_sessions(session.loop);
     std::vector<const proto::SessionActivityResponse::Session*> readers;
     for (const auto& other : activity.sessions()) {
-      if (other.process_id() != session.process_id &&
-          std::ranges::count(other.suspended_index_ids(), index_id) > 0)
-        readers.push_back(&other);
+      if (other.process_id() == session.process_id ||
+          std::ranges::find_first_of(index_ids, other.suspended_index_ids()) == index_ids.end())
+        continue;
+      const std::pair reader(other.process_id(), other.transaction_start_time());
+      if (interval == kFirstPollInterval) initial_readers.insert(reader);
+      if (initial_readers.contains(reader)) readers.push_back(&other);
     }
     if (readers.empty()) co_return;
     const auto wait_events = co_await fetch_wait_events(session.loop);

@@ -4,11 +4,12 @@
 
 namespace tessera {
 
-// Waits for the other transactions that have suspended a scan of the index with `index_id`. Their
-// next FETCH would get 40001 after its removal. Throws 55P03 after lock_timeout.
+// Waits for the other transactions that have suspended a scan of an index in `index_ids`. Their
+// next FETCH would get 40001 after its removal. Throws 55P03 after lock_timeout. It omits those
+// that start their scans during the wait, which could otherwise last forever.
 //
 // No deadlock probe sees this wait, so it omits a transaction that keeps waiting for a lock. It
 // also omits coordinators that do not answer.
-Task<> wait_for_index_readers(SessionContext& session, RelationId index_id);
+Task<> wait_for_index_readers(SessionContext& session, std::vector<RelationId> index_ids);
 
 }  // namespace tessera
