@@ -26,7 +26,8 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - The generators of nested statements and events have run about 1,350 and 7,200 seeds. The simulation's model has no triggers or functions.
 - Transactions and locks ([the runs and reasons](bugs/open-needless-errors-and-waits.md)):
   - Not reproduced: B28, B42, B43, B71, B78 and B81. An attempt at 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines failed.
-  - Not attempted: B45, B65 for `ANY` and `UNION`, B73, B79's two DDL statements, writes to a newer table (B72), and a cursor beside a plain `REINDEX` (B69).
+  - Fixed in part: [B65](bugs/cursor-fails-for-operand-of-union.md), except for `ANY` and some subqueries, and [B69](bugs/reindex-fails-cursor.md), except for a cursor that starts just before the commit.
+  - Not attempted: B45, B73, B79's two DDL statements, and writes to a newer table (B72).
 - Queries, not attempted: the needless 23503, `populate_record` in a stored expression, `FOR` over a failing join, and the rest of W13's refusals.
 - Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). Not attempted: B38, B47, B50, B52, B56 and B83, of which the last two have no expected failure. B35, B41 and B51 did not recur, and were hardly rerun.
 - Guards: attempts at B33, B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B55, and the rest of B64.

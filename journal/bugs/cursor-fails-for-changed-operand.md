@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Tests:** `test_cursor_skips_row_with_changed_join_operand`. `test_cursor_rechecks_operand_of_union` is an expected failure.
+**Tests:** `test_cursor_skips_row_with_changed_join_operand`. [A later fix](cursor-fails-for-operand-of-union.md) covers more forms.

@@ -395,9 +395,13 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   ExpressionList operands = {std::move(value), make_column(0, select.columns[0].type)};
   builder_.coerce_comparison_operands(
       operands, resolve_equality(operands[0]->type, operands[1]->type).argument_types);
+  const auto* operation = std::get_if<std::unique_ptr<BoundSetOperation>>(&select.source);
+  const bool is_simple_union_all = expression.subquery->set_operation && operation != nullptr &&
+                                   (*operation)->is_simple_union_all;
   const uint32_t index =
       subquery.add_subquery(Subquery::Kind::kIn, project_select(std::move(select), {operands[1]}));
   state_.subqueries[index].is_joinable |= is_joinable;
+  state_.subqueries[index].is_simple_union_all = is_simple_union_all;
   return negate_if(expression.is_negated, make_expression(ExpressionKind::kInSubquery,
                                                           TypeId::kBool, {operands[0]}, index));
 }

@@ -108,6 +108,8 @@ struct BoundSetOperation {
   std::vector<BoundSelect> operands;
   // If set, the last operand reads this work table.
   std::optional<uint32_t> work_table_index;
+  // It is a UNION ALL that PostgreSQL certainly flattens into the enclosing query.
+  bool is_simple_union_all = false;
 };
 
 // Expressions that later steps evaluate. A step that renumbers the columns updates them.
@@ -180,6 +182,8 @@ struct BoundSubquery {
   bool follows_input_rows = false;
   // Several expressions can refer to it, so none may turn it into a join.
   bool is_shared = false;
+  // The whole query is a BoundSetOperation with this property.
+  bool is_simple_union_all = false;
 };
 
 struct BoundCte {

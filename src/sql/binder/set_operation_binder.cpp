@@ -50,6 +50,21 @@ void coerce_operand(ExpressionBuilder& builder, const std::vector<ResultColumn>&
   operand.columns = columns;
 }
 
+// `operands` are those of `select`, before their conversion to the types of `columns`.
+bool is_simple_union_all(const ast::SelectStatement& select, const ast::SetOperation& operation,
+                         std::span<const BoundSelect> operands,
+                         const std::vector<ResultColumn>& columns) {
+  const auto get_type = [](const ResultColumn& column) { return column.type.get_declared_type(); };
+  return operation.kind == ast::SetOperation::Kind::kUnion && operation.is_all &&
+         select.with.tables.empty() && select.order_by.empty() && !select.limit && !select.offset &&
+         std::ranges::none_of(
+             operation.operands,
+             [](const auto& syntax) { return syntax->set_operation.has_value(); }) &&
+         std::ranges::all_of(operands, [&](const BoundSelect& operand) {
+           return std::ranges::equal(describe_operand(operand), columns, {}, get_type, get_type);
+         });
+}
+
 void start_recursive_term(StatementState& state, CommonTableName& name,
                           std::vector<ResultColumn> columns) {
   for (ResultColumn& column : columns) {
@@ -150,6 +165,7 @@ BoundSetOperation bind_set_operation(StatementState& state, const ast::SelectSta
     validate_recursion(*name, select, bound.operands.back(), columns);
     bound.work_table_index = name->index;
   }
+  bound.is_simple_union_all = is_simple_union_all(select, operation, bound.operands, columns);
   for (BoundSelect& operand : bound.operands) coerce_operand(state.builder, columns, operand);
   return bound;
 }

@@ -113,13 +113,19 @@ void evaluate_calls_before_lock(ExpressionList& outputs, const ExpressionList& l
   pipeline.project_rows(std::move(values));
 }
 
-// PostgreSQL rechecks one row of each such table. With UNION ALL, it can find another one.
-bool has_only_tables(const BoundSource& source) {
-  if (const auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source))
-    return has_only_tables((*join)->left.source) && has_only_tables((*join)->right.source);
+// Whether PostgreSQL rechecks only the row of `source` that has matched. It scans a flattened UNION
+// ALL again, which a WITH query or an inlined function can also contain.
+bool has_fixed_recheck_row(const BoundSource& source) {
+  if (const auto* join = std::get_if<std::unique_ptr<BoundJoin>>(&source)) {
+    return has_fixed_recheck_row((*join)->left.source) &&
+           has_fixed_recheck_row((*join)->right.source);
+  }
   if (const auto* select = std::get_if<std::unique_ptr<BoundSelect>>(&source))
-    return only_filters_and_projects(**select) && has_only_tables((*select)->source);
-  return std::holds_alternative<BoundTable>(source);
+    return !(*select)->is_function_item && has_fixed_recheck_row((*select)->source);
+  if (const auto* operation = std::get_if<std::unique_ptr<BoundSetOperation>>(&source))
+    return (*operation)->operation.kind != SetOperationKind::kUnion ||
+           !(*operation)->operation.is_all;
+  return std::holds_alternative<BoundTable>(source) || std::holds_alternative<ValuesNode>(source);
 }
 
 }  // namespace
@@ -133,11 +139,11 @@ void mark_joined_tests(ExpressionPtr& condition, const PlanningContext& context)
         conjunct->index >= context.subqueries.size() || !is_movable(*conjunct))
       continue;
     const BoundSubquery& subquery = context.subqueries[conjunct->index];
-    if (!subquery.is_joinable || !only_filters_and_projects(subquery.select) ||
-        !has_only_tables(subquery.select.source))
+    if (!subquery.is_joinable || subquery.select.is_function_item ||
+        !(subquery.is_simple_union_all || has_fixed_recheck_row(subquery.select.source)))
       continue;
     Expression marked = *conjunct;
-    marked.value = Value::from_bool(true);
+    marked.value = Value::from_bool(!subquery.is_simple_union_all);
     conjunct = make_expression(std::move(marked));
   }
   condition = make_conjunction(std::move(conjuncts));

@@ -9,9 +9,9 @@ namespace tessera {
 // precede a row's lock, because a call can wait for the row's holder.
 bool has_calls_before_lock(const BoundSelect& select);
 
-// For a locking query that cannot run again. Marks each conjunct `x IN (SELECT ...)` that every
-// plan of PostgreSQL evaluates as a join, which skips a row whose `x` has changed: see
-// is_joined_test.
+// For a locking query that cannot run again. Marks each conjunct `x IN (SELECT ...)` for which
+// every plan of PostgreSQL treats a row whose `x` has changed alike: see is_joined_test and
+// is_rescanned_test.
 void mark_joined_tests(ExpressionPtr& condition, const PlanningContext& context);
 
 // Plans the source, WHERE, ORDER BY and FOR UPDATE of `select`, whose source is a join, whose

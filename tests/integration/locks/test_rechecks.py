@@ -197,6 +197,19 @@ def test_cursor_rechecks_subquery_that_cannot_be_a_join(database, postgres, cond
             check_equal(sorted(rows), [(key, 70 if key == 6 else 100) for key in range(1, 9)])
 
 
+def check_cursor_rows(database, postgres, query, write):
+    """Compares the rows of a locking cursor with PostgreSQL's, if `write` precedes its FETCH."""
+    results = []
+    for server, setup in (postgres, ""), (database, ""), (database, DISTRIBUTE):
+        with server.open_connection() as writer, server.open_connection() as reader:
+            writer.execute(f"{SCHEMA}; {setup}")
+            reader.execute(f"BEGIN; DECLARE c CURSOR FOR {query} FOR UPDATE")
+            writer.execute(write)
+            results.append(sorted(reader.execute("FETCH ALL c").fetchall()))
+            reader.execute("COMMIT; DROP TABLE orders, payments, fees")
+    check_equal(results[1:], [results[0]] * 2)
+
+
 @pytest.mark.parametrize("query", [
     f"SELECT * FROM orders WHERE cents {IN_FEES}",
     f"SELECT * FROM orders WHERE id > 2 AND cents + 0 {IN_FEES} ORDER BY id",
@@ -205,23 +218,36 @@ def test_cursor_rechecks_subquery_that_cannot_be_a_join(database, postgres, cond
 ], ids=["table", "sorted", "joined_subquery", "join"])
 def test_cursor_skips_row_with_changed_join_operand(database, postgres, query):
     """ISO-1: the row no longer matches the subquery's row, and the cursor gets no 40001."""
-    results = []
-    for server, setup in (postgres, ""), (database, ""), (database, DISTRIBUTE):
-        with server.open_connection() as writer, server.open_connection() as reader:
-            writer.execute(f"{SCHEMA}; {setup}")
-            reader.execute(f"BEGIN; DECLARE c CURSOR FOR {query} FOR UPDATE")
-            writer.execute(f"{CHANGE_ORDER}; UPDATE orders SET cents = 100 WHERE id = 7")
-            results.append(sorted(reader.execute("FETCH ALL c").fetchall()))
-            reader.execute("COMMIT; DROP TABLE orders, payments, fees")
-    check_equal(results[1:], [results[0]] * 2)
+    write = f"{CHANGE_ORDER}; UPDATE orders SET cents = 100 WHERE id = 7"
+    check_cursor_rows(database, postgres, query, write)
+
+
+@pytest.mark.parametrize("subquery", [
+    "SELECT cents FROM fees UNION ALL SELECT 5",
+    "SELECT cents FROM fees WHERE fee = 7 UNION ALL SELECT cents FROM payments UNION ALL SELECT 1",
+    "SELECT cents FROM fees UNION SELECT 5",
+    "SELECT cents FROM fees EXCEPT ALL SELECT 5",
+    "SELECT DISTINCT cents FROM fees",
+    "SELECT max(cents) FROM fees GROUP BY fee",
+    "SELECT cents FROM fees ORDER BY fee LIMIT 5",
+    "SELECT unnest(ARRAY[5, 70, 100])",
+    "VALUES (5), (70), (100)",
+])
+def test_cursor_rechecks_operand_of_union(database, postgres, subquery):
+    """ISO-1: a changed operand can match another row of a UNION ALL, but of no other subquery."""
+    for source in "orders", "orders JOIN payments USING (id)":
+        query = f"SELECT orders.* FROM {source} WHERE orders.cents IN ({subquery})"
+        write = f"""{CHANGE_ORDER}; UPDATE orders SET cents = id - 2 WHERE id IN (4, 7);
+            UPDATE orders SET cents = 100 WHERE id = 8"""
+        check_cursor_rows(database, postgres, query, write)
 
 
 @known_bug
-def test_cursor_rechecks_operand_of_union(database):
+def test_cursor_rechecks_operand_of_any(database):
     writer, reader = database.open_connection(), database.open_connection()
     writer.execute(SCHEMA)
     reader.execute("""BEGIN; DECLARE c CURSOR FOR SELECT * FROM orders
-        WHERE cents IN (SELECT cents FROM fees UNION ALL SELECT 5) FOR UPDATE""")
+        WHERE cents <= ANY (SELECT cents FROM fees) FOR UPDATE""")
     writer.execute(CHANGE_ORDER)
     check_equal(get_sqlstate(reader, "FETCH ALL c"), "00000")
 
