@@ -130,9 +130,15 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   // 55P03 says nothing about the rows, and must not be delayed.
   const bool depends_on_rows =
       !is_redirected && !(failure && failure->sqlstate == SqlState::kLockNotAvailable);
-  if (failure) execution.get_context().record_failure();
+  const bool commits = !failure && request.run_program().commits() &&
+                       stream.caller.request_id == caller.request_id &&
+                       response.batch().size() <= kMaxCommittingBatchSize;
+  // A deposed primary cannot log the commit, which precedes the response.
+  const bool is_confirmed_by_log =
+      commits && execution.get_context().has_written() &&
+      execution.get_context().get_targets().front().transaction->writes.has_changes();
   // While the request counts as running, no cutover can fail this wait.
-  if (request.has_locking() && depends_on_rows &&
+  if (request.has_locking() && depends_on_rows && !is_confirmed_by_log &&
       !execution.get_context().request_confirmations()) {
     try {
       co_await execution.get_context().confirm_leases();
@@ -162,9 +168,7 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
   try {
     if (stream.caller.request_id == 0) co_await wait_for_caller(stream);
     // The log of a commit confirms the primary. Every other response needs the lease, errors too.
-    if (!failure && request.run_program().commits() &&
-        stream.caller.request_id == caller.request_id &&
-        response.batch().size() <= kMaxCommittingBatchSize) {
+    if (!failure && commits) {
       ShardParticipant& primary = *execution.get_context().get_targets().front().primary;
       co_await primary.commit_transaction(
           request.transaction_id(), request.run_program().must_log_commit(), request.lock_tokens());

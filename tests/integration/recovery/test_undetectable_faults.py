@@ -59,7 +59,7 @@ def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster):
     pytest.param("SELECT count(*) FROM (SELECT FROM items WHERE id = 1 FOR UPDATE) locked",
                  INSERTION, id="lock"),
     pytest.param("BEGIN; UPDATE items SET amount = amount WHERE id = 2 RETURNING amount",
-                 "UPDATE items SET amount = 1 WHERE id = 2", id="write", marks=intermittent_bug),
+                 "UPDATE items SET amount = 1 WHERE id = 2", id="write"),
     pytest.param("SELECT get_number()", FUNCTION.format(1), id="function", marks=intermittent_bug),
 ])
 def test_stopped_clocks_extend_lease(

@@ -44,6 +44,9 @@ TEST(ValidLease, PrimaryAnswersNoReadWithoutAFollower) {
       {"SELECT balance FROM accounts WHERE id = 0 FOR UPDATE", "0"},
       {"BEGIN; SELECT balance FROM accounts WHERE id = 0 FOR SHARE", "0"},
       {"DELETE FROM accounts WHERE id = 0 AND balance = 1", ""},
+      {"BEGIN; UPDATE accounts SET balance = 1 WHERE id = 0 RETURNING balance", "1"},
+      {"BEGIN; DELETE FROM accounts WHERE id = 0", ""},
+      {"BEGIN; INSERT INTO accounts VALUES (1000, 0)", ""},
       {"INSERT INTO accounts VALUES (0, 0)", "error 23505"},
       {fmt::format("SELECT txid_status({})", id), "in progress"}};
   for (const auto& [query, result] : queries_and_results) {

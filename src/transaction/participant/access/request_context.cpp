@@ -114,21 +114,14 @@ Task<> RequestContext::yield_if_needed() {
   check_target(targets_.front());
 }
 
-// A deposed primary cannot commit the write, so the log confirms what the request has read for it.
-ConfirmationRound RequestContext::get_required_round(const RequestTarget& target) const {
-  const bool is_write = has_written_ && !has_failed_ && target.transaction &&
-                        target.transaction->writes.has_changes();
-  return is_write ? 0 : confirmation_round_;
-}
-
 bool RequestContext::has_lease(const RequestTarget& target) {
-  return target.primary->try_confirm_round(get_required_round(target)) &&
+  return target.primary->try_confirm_round(confirmation_round_) &&
          target.primary->has_lease(snapshot_);
 }
 
 Task<> RequestContext::confirm_lease(const RequestTarget& target) {
   try {
-    co_await target.primary->wait_for_lease(snapshot_, get_required_round(target));
+    co_await target.primary->wait_for_lease(snapshot_, confirmation_round_);
   } catch (SqlError& error) {
     if (!target.transaction) error.sqlstate = SqlState::kNotPrimary;
     throw;
@@ -139,7 +132,7 @@ bool RequestContext::request_confirmations() {
   bool are_all_confirmed = true;
   for (const RequestTarget& target : targets_) {
     if (!target.is_stable)
-      are_all_confirmed &= target.primary->try_confirm_round(get_required_round(target));
+      are_all_confirmed &= target.primary->try_confirm_round(confirmation_round_);
   }
   return are_all_confirmed;
 }

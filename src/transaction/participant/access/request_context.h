@@ -80,8 +80,6 @@ class RequestContext {
   Task<> confirm_lease(const RequestTarget& target);
   // Asks the followers of all targets at once. Returns true if no answer is missing.
   bool request_confirmations();
-  // The response will be an error, so no log entry will confirm it.
-  void record_failure() { has_failed_ = true; }
   // Returns when no shard can have had another primary while this request read from it.
   Task<> confirm_leases();
   void cancel_execution();
@@ -120,7 +118,6 @@ class RequestContext {
 
  private:
   [[nodiscard]] bool can_refuse() const;
-  [[nodiscard]] ConfirmationRound get_required_round(const RequestTarget& target) const;
 
   RequestTargets targets_;
   uint64_t shard_generation_;
@@ -131,7 +128,6 @@ class RequestContext {
   Duration commit_wait_timeout_;
   bool is_nowait_ = false;
   bool has_written_ = false;
-  bool has_failed_ = false;
   TimeSlice time_slice_;
   WaitQueue* current_queue_ = nullptr;
   bool is_canceled_ = false;
