@@ -171,10 +171,12 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   const std::vector<RelationId> relation_ids(request.relation_ids().begin(),
                                              request.relation_ids().end());
   if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
+  const TimePoint start_time = environment.loop.get_time();
   environment.delay_acknowledgements(Duration(request.acknowledgement_delay_nanoseconds()));
   const std::shared_ptr<const PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
+  response.set_start_time_nanoseconds(start_time.time_since_epoch().count());
   // A request with a timestamp only announces a snapshot, which the ceilings protect.
   ConfirmationRound round = 0;
   bool is_confirmed = true;
@@ -218,6 +220,7 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
     }
   }
   response.set_timestamp(environment.generate_snapshot());
+  response.set_end_time_nanoseconds(environment.loop.get_time().time_since_epoch().count());
   if (is_confirmed && table->has_leases(request.min_timestamp())) co_return response;
   for (const ShardId shard_id : request.shard_ids()) {
     if (const PrimaryTable::Entry* entry = table->find_entry(shard_id))

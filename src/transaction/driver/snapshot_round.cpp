@@ -28,7 +28,17 @@ void remove_shards(std::vector<ShardId>& shard_ids, std::vector<ShardId> removed
   });
 }
 
+// When a worker loop has handled a SnapshotRequest.
+struct WorkerTiming {
+  const RpcPeer* peer = nullptr;
+  // On the worker's monotonic clock.
+  TimePoint start_time;
+  // At most that clock minus the coordinator's, from the receipt of the response on.
+  Duration clock_offset{};
+};
+
 struct RoundResult {
+  std::vector<WorkerTiming> timings;
   Duration min_primary_age = Duration::max();
   // As in SnapshotResponse, for any worker.
   bool has_wait_expired = false;
@@ -94,6 +104,10 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
             round->failed_calls.push_back(
                 {peer, get_unreachable_duration(result, loop.get_time() - send_time)});
             std::ranges::copy(shard_ids, std::back_inserter(round->failed_shard_ids));
+          } else {
+            round->result.timings.push_back(
+                {peer, TimePoint(Duration(result.response.start_time_nanoseconds())),
+                 TimePoint(Duration(result.response.end_time_nanoseconds())) - loop.get_time()});
           }
           if (--round->pending_count == 0 && round->wakeup != nullptr) round->wakeup->notify_all();
         });
@@ -124,17 +138,17 @@ bool should_collect_all_clocks(const DriverSession& session, size_t shard_count)
   return shard_count >= kMinShardCountPerLoop * loop_count;
 }
 
-// Asks once for the clocks of all shards, and returns whether all have answered. Each commit
+// Asks once for the clocks of all shards, and returns nothing unless all have answered. Each commit
 // timestamp comes from the clock of some shard, so those clocks cover the acknowledged commits
 // without a wait for prepared transactions. A wait for one of `required_shard_ids` counts in
 // `retry_pacer`, and gives 40001 if that expires.
-Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest request,
+Task<std::optional<RoundResult>> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest request,
                                   std::span<const ShardId> required_shard_ids,
                                   RetryPacer& retry_pacer) {
   ClusterView& view = session.context.cluster_view;
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids = list_shards_with_primary(view);
-  if (round->failed_shard_ids.size() < view.get_shard_count()) co_return false;
+  if (round->failed_shard_ids.size() < view.get_shard_count()) co_return std::nullopt;
   request.set_is_announcement(true);
   send_round(session, request, round);
   co_await wait_for_round(session, *round);
@@ -144,7 +158,8 @@ Task<bool> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest
     throw SqlError(SqlState::kSerializationFailure,
                    "could not take a snapshot: a worker is unreachable");
   }
-  co_return round->failed_shard_ids.empty();
+  if (!round->failed_shard_ids.empty()) co_return std::nullopt;
+  co_return std::move(round->result);
 }
 
 // Raises the session's latest timestamp to the answers. Removes the missed shards from
@@ -174,7 +189,7 @@ Task<RoundResult> run_round(DriverSession& session, const proto::SnapshotRequest
                    round->missed_shard_ids.front());
   }
   remove_shards(shard_ids, round->missed_shard_ids);
-  co_return round->result;
+  co_return std::move(round->result);
 }
 
 // Returns whether a primary of `shard_ids` can have started after `start_time`. Removes shards like
@@ -186,6 +201,25 @@ Task<bool> has_new_primary(DriverSession& session, std::vector<ShardId>& shard_i
   request.set_reports_primary_age(true);
   const RoundResult result = co_await run_round(session, request, shard_ids, requires_all_shards);
   co_return result.min_primary_age < add_delay_margin(session.context.loop.get_time() - start_time);
+}
+
+// Returns an upper bound of the time from the start of any worker's acknowledgement delay to the
+// arrival of the announcement at any worker. It holds even if a hypervisor has stopped the clock of
+// this coordinator, which had `announcement_time` between the two rounds.
+Duration measure_rounds_on_workers(RoundResult collection, const RoundResult& announcement,
+                                   TimePoint announcement_time) {
+  std::ranges::sort(collection.timings, {}, &WorkerTiming::peer);
+  Duration max_delay_age{};
+  Duration max_transit_duration{};
+  for (const WorkerTiming& second : announcement.timings) {
+    for (const WorkerTiming& first :
+         std::ranges::equal_range(collection.timings, second.peer, {}, &WorkerTiming::peer)) {
+      max_delay_age = std::max(max_delay_age, second.start_time - first.start_time);
+      max_transit_duration = std::max(
+          max_transit_duration, second.start_time - (announcement_time + first.clock_offset));
+    }
+  }
+  return max_delay_age + max_transit_duration;
 }
 
 // Collects the clocks of `shard_ids` and announces the highest. No commit above it is acknowledged
@@ -211,6 +245,7 @@ Task<Timestamp> run_snapshot_rounds(DriverSession& session,
     const TimePoint start_time = context.loop.get_time();
     request.set_acknowledgement_delay_nanoseconds(delay.count());
     has_missing_clock |= shard_ids.size() < requested_shard_count;
+    RoundResult collection;
     if (!prefers_all_clocks || has_missing_clock) {
       // This round obeys neither NOWAIT nor lock_timeout. With the clocks of all shards, the
       // statement instead waits where it reads, and only for the writers of its own key ranges.
@@ -218,13 +253,16 @@ Task<Timestamp> run_snapshot_rounds(DriverSession& session,
       request.set_limits_wait((statement.is_nowait || statement.options.lock_timeout > 0s) &&
                               requires_all_shards && !has_missing_clock &&
                               session.transaction.predecessor_ids.empty());
-      if ((co_await run_round(session, request, shard_ids, requires_all_shards, clock_pacer))
-              .has_wait_expired) {
+      collection =
+          co_await run_round(session, request, shard_ids, requires_all_shards, clock_pacer);
+      if (collection.has_wait_expired) {
         prefers_all_clocks = true;
         continue;
       }
-    } else if (!co_await try_collect_all_clocks(session, request, shard_ids,
+    } else if (auto result = co_await try_collect_all_clocks(session, request, shard_ids,
                                                 clock_pacer.emplace(context))) {
+      collection = std::move(*result);
+    } else {
       // No later attempt repeats this wait, so it must not raise `delay`.
       has_missing_clock = true;
       continue;
@@ -235,13 +273,18 @@ Task<Timestamp> run_snapshot_rounds(DriverSession& session,
     session.observe_timestamp(context.snapshot_validity.choose_snapshot(
         context.cluster_view.get_map(), session.latest_timestamp));
     announcement.set_min_timestamp(session.latest_timestamp);
-    co_await run_round(session, announcement, shard_ids, requires_all_shards);
+    const TimePoint announcement_time = context.loop.get_time();
+    const RoundResult announced =
+        co_await run_round(session, announcement, shard_ids, requires_all_shards);
     const TimePoint now = context.loop.get_time();
-    const bool is_within_delay = now <= start_time + delay;
+    const Duration duration = std::max(
+        now - start_time,
+        measure_rounds_on_workers(std::move(collection), announced, announcement_time));
+    const bool is_within_delay = duration <= delay;
     if (is_within_delay) {
-      context.snapshot_duration += (now - start_time - context.snapshot_duration) / 8;
-      if (now <= start_time + kNewPrimaryDelay) co_return announcement.min_timestamp();
-      if (!co_await has_new_primary(session, shard_ids, requires_all_shards, start_time))
+      context.snapshot_duration += (duration - context.snapshot_duration) / 8;
+      if (duration <= kNewPrimaryDelay) co_return announcement.min_timestamp();
+      if (!co_await has_new_primary(session, shard_ids, requires_all_shards, now - duration))
         co_return announcement.min_timestamp();
     }
     if (is_within_delay || delay == kMaxAcknowledgementDelay)
@@ -253,8 +296,8 @@ Task<Timestamp> run_snapshot_rounds(DriverSession& session,
     }
     if (is_within_delay) continue;
     // One slow attempt, as during a failover, must not delay later commits as long.
-    delay = 2 * std::max(delay, std::min(previous_duration, now - start_time));
-    previous_duration = now - start_time;
+    delay = 2 * std::max(delay, std::min(previous_duration, duration));
+    previous_duration = duration;
     if (previous_duration > kSlowAttemptDuration) {
       prefers_all_clocks |= shard_ids.size() > 1 || delay >= kMaxAcknowledgementDelay;
       request.set_waits_only_for_voters(true);

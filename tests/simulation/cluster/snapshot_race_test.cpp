@@ -149,6 +149,29 @@ TEST_F(SnapshotRace, RepeatedAttemptLacksTheClockOfACommit) {
   EXPECT_GE(std::stoi(finish_reader(difference)), 0);
 }
 
+TEST_F(SnapshotRace, HypervisorStopsTheClocksOfTheCoordinator) {
+  raise_acknowledgement_delay();
+  SqlClient& second_writer = open_client(cluster_, 1);
+  ASSERT_EQ(cluster_.run_query(second_writer, "BEGIN;" + make_deposit(second_)), "");
+  first_.primary->shift_wall_clock(1h);
+  SimulatedProcess& coordinator = cluster_.coordinators[0].process;
+  bool has_started_round = false;
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    if (&frame.source == &coordinator && frame.is_request<proto::SnapshotRequest>() &&
+        !std::exchange(has_started_round, true)) {
+      cluster_.simulator.schedule_event(0s, [&] { coordinator.pause_process(); });
+    }
+  });
+  const Reply difference = start_reader();
+  ASSERT_TRUE(cluster_.simulator.run_until([&] { return coordinator.is_paused(); }));
+  const Duration pause_time = cluster_.simulator.get_elapsed_time();
+  cluster_.simulator.run_for(10ms);
+  ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
+  ASSERT_EQ(cluster_.run_query(second_writer, "COMMIT"), "");
+  coordinator.resume_with_stopped_clocks(cluster_.simulator.get_elapsed_time() - pause_time);
+  EXPECT_EQ(cluster_.wait_for_reply(difference), "0");
+}
+
 TEST_F(SnapshotRace, CommitOvertakesAnOutcomeOnOneShard) {
   ASSERT_EQ(cluster_.run_query(client_,
                                "CREATE TABLE items (id int PRIMARY KEY, kind int, amount int);"
