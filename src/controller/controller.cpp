@@ -322,12 +322,15 @@ class Controller::Service {
   Task<> run_monitor() {
     while (true) {
       co_await loop_.sleep_for(kMonitorTickInterval);
-      if (!is_leader()) continue;
+      if (!is_leader()) {
+        leading_clock_ = {};
+        continue;
+      }
       if (!is_cluster_settled(state_, monitor_)) record_activity();
       if (!heartbeat_pacer_.advance_tick(monitor_.has_initial_reports(state_))) continue;
       record_busy_nodes();
       monitor_.advance_tick();
-      leading_clock_.update_offset(state_);
+      leading_clock_.update_offset(state_, loop_.get_time());
       horizon_tracker_.record_reports(state_, monitor_, heartbeat_pacer_.get_interval(),
                                       loop_.get_time());
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "controller/cluster_state.h"
 #include "metadata/time/leading_clock.h"
@@ -12,24 +13,27 @@ namespace tessera {
 class LeadingClockTracker {
  public:
   void record_heartbeat(const proto::NodeHeartbeatRequest& heartbeat, TimePoint now) {
-    filters_[heartbeat.node().id()].record_sample(heartbeat.wall_time(), now);
+    NodeClock& clock = clocks_[heartbeat.node().id()];
+    clock.filter.record_sample(heartbeat.wall_time(), now);
+    clock.report_time = now;
   }
 
-  // A primary that has not reported to this controller can be cut off with a higher clock, so the
-  // workers then keep what they have learned from an earlier leader.
-  void update_offset(const ClusterState& state) {
-    offset_ = Duration::min();
+  // A primary that is cut off cannot follow a step of the leading clock, so an estimate is published
+  // only after all primaries have reported again. Until its first one, this controller publishes
+  // nothing, and the workers keep what they have learned from an earlier leader.
+  void update_offset(const ClusterState& state, TimePoint now) {
     Duration maximum = Duration::min();
     for (const proto::ClusterShardRecord& shard : state.shards) {
-      const auto filter = filters_.find(shard.primary());
-      if (filter == filters_.end()) return;
-      maximum = std::max(maximum, filter->second.get_offset());
+      const auto clock = clocks_.find(shard.primary());
+      if (clock == clocks_.end() || clock->second.report_time <= estimate_time_) return;
+      maximum = std::max(maximum, clock->second.filter.get_offset());
     }
     for (const auto& [id, node] : state.nodes) {
-      if (node.is_alive() && get_node_role(node) == NodeRole::kWorker && filters_.contains(id))
-        maximum = std::max(maximum, filters_.at(id).get_offset());
+      if (node.is_alive() && get_node_role(node) == NodeRole::kWorker && clocks_.contains(id))
+        maximum = std::max(maximum, clocks_.at(id).filter.get_offset());
     }
-    offset_ = maximum;
+    offset_ = std::exchange(estimated_offset_, maximum);
+    estimate_time_ = now;
   }
 
   // Returns 0 if it is unknown.
@@ -38,7 +42,14 @@ class LeadingClockTracker {
   }
 
  private:
-  std::map<NodeId, ClockOffsetFilter> filters_;
+  struct NodeClock {
+    ClockOffsetFilter filter;
+    TimePoint report_time;
+  };
+
+  std::map<NodeId, NodeClock> clocks_;
+  Duration estimated_offset_ = Duration::min();
+  TimePoint estimate_time_ = TimePoint::min();
   Duration offset_ = Duration::min();
 };
 

@@ -33,7 +33,7 @@ class HybridClock {
     return latest_ = std::max(latest_ + 1, read_physical_time());
   }
   void observe_timestamp(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
-  // Duration::min() makes it follow only the wall clock.
+  // The leading clock replaces the wall clock, unless `offset` is Duration::min().
   void set_leading_clock_offset(Duration offset) { leading_clock_offset_ = offset; }
   // Returns 0 in that case.
   [[nodiscard]] Timestamp get_leading_time() const {
@@ -64,17 +64,30 @@ class HybridClock {
 
  private:
   Timestamp read_physical_time() {
-    if (!is_leased_) return std::max(loop_.get_wall_time(), get_leading_time());
+    if (!is_leased_) {
+      return leading_clock_offset_ == Duration::min() ? loop_.get_wall_time()
+                                                      : follow_leading_clock();
+    }
     const TimePoint raw_time = loop_.get_raw_time();
     is_leased_ = loop_.get_time() < lease_.expiry;
     if (!is_leased_) return lease_.end + 1;
     return std::min(interval_.get_latest(raw_time), lease_.end) + 1;
   }
 
+  Timestamp follow_leading_clock() {
+    const TimePoint now = loop_.get_time();
+    const Duration slewed_time = now.time_since_epoch() / kClockSlewDivisor;
+    const Timestamp min_timestamp = std::max(latest_, apply_clock_offset(leading_clock_offset_, now));
+    slewed_offset_ = std::max(slewed_offset_, Duration(min_timestamp) - slewed_time);
+    return (slewed_time + slewed_offset_).count();
+  }
+
   EventLoop& loop_;
   const TimestampFloor* floor_;
   Timestamp latest_ = 0;
   Duration leading_clock_offset_ = Duration::min();
+  // The highest difference between a timestamp and the monotonic clock / kClockSlewDivisor.
+  Duration slewed_offset_ = Duration::min();
   bool is_leased_ = false;
   TimeLease lease_;
   TimeInterval interval_;

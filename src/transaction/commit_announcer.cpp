@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/time/leading_clock.h"
 #include "transaction/messages.pb.h"
 
 namespace tessera {
@@ -38,8 +39,7 @@ void register_announcement_handler(RpcNode& rpc_node, TimestampFloor& floor,
         floor.raise_timestamp(announcement.timestamp());
         proto::CommitAnnouncementResponse response;
         response.set_leading_time(get_leading_time());
-        response.set_wall_time(
-            std::max(rpc_node.get_loop().get_wall_time(), response.leading_time()));
+        response.set_wall_time(rpc_node.get_loop().get_wall_time());
         rpc_node.send_response(caller, response);
       });
 }
@@ -87,12 +87,14 @@ TimePoint CommitAnnouncer::estimate_catch_up_time(Timestamp timestamp, TimePoint
       if (!offset) continue;
       time = std::min(compute_passing_time(*offset), start_time + kDeadPrimaryClockTimeout);
     } else if (recipient.clock_offset) {
-      // The measurement can precede a rise of the leading clock, which the worker follows by
-      // `time`.
-      const TimePoint limit = leading_offset_
-                                  ? std::max(time, compute_passing_time(*leading_offset_))
-                                  : TimePoint::max();
-      time = std::min(compute_passing_time(*recipient.clock_offset), limit);
+      // The measurement can precede a rise of the other workers' clocks. A worker that follows the
+      // leading clock has learned of that rise, and passes `timestamp` by `time`.
+      time = std::min(compute_passing_time(*recipient.clock_offset),
+                      leading_offset_ ? time : TimePoint::max());
+    }
+    if (recipient.slewed_offset) {
+      time = std::min(time, TimePoint((Duration(timestamp) - *recipient.slewed_offset) *
+                                          kClockSlewDivisor + kClockDriftMargin));
     }
     end_time = std::max(end_time, time);
   }
@@ -119,8 +121,12 @@ void CommitAnnouncer::send_announcement(const NodeInfo& node) {
               called.confirmed_timestamp = timestamp;
               const Duration now = rpc_node_.get_loop().get_time().time_since_epoch();
               called.clock_offset = Duration(result.response.wall_time()) - now;
-              if (result.response.leading_time() != 0)
-                leading_offset_ = Duration(result.response.leading_time()) - now;
+              called.slewed_offset.reset();
+              if (result.response.leading_time() != 0) {
+                called.clock_offset = Duration(result.response.leading_time()) - now;
+                leading_offset_ = called.clock_offset;
+                called.slewed_offset = Duration(timestamp) - now / kClockSlewDivisor;
+              }
               const auto& nodes = view_.get_map().nodes;
               if (const auto found = nodes.find(id); found != nodes.end())
                 send_announcement(found->second);

@@ -35,8 +35,10 @@ class CommitAnnouncer {
     Timestamp confirmed_timestamp = 0;
     bool has_open_call = false;
     bool has_failed = false;
-    // The node's wall clock minus EventLoop::get_time at its last response.
+    // The node's leading or wall clock minus EventLoop::get_time at its last response.
     std::optional<Duration> clock_offset;
+    // If it follows the leading clock: `confirmed_timestamp` minus that time / kClockSlewDivisor.
+    std::optional<Duration> slewed_offset;
   };
   // The timestamps that sets of nodes have confirmed.
   struct Progress {

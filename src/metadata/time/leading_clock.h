@@ -10,6 +10,10 @@
 // commit timestamps follow it, so they keep the order of real time across a later partition.
 namespace tessera {
 
+// While it follows the leading clock, a hybrid clock that is ahead of it advances at the monotonic
+// clock's rate divided by this. So it keeps the order of real time, and its lead still decreases.
+inline constexpr int64_t kClockSlewDivisor = 2;
+
 // Estimates the offset of a remote clock from EventLoop::get_time. The delay of a message only
 // lowers its sample, so the estimate is the highest of the recent ones.
 class ClockOffsetFilter {

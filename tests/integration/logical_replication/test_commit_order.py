@@ -8,7 +8,7 @@ from harness.placements import find_keys, read_replica_roles
 from harness.preload import (
     build_clock_environment, build_clock_fault_environment, set_clock_offsets,
 )
-from harness.promises import check_equal, check_promise, intermittent_bug
+from harness.promises import check_equal, check_promise
 from harness.session import Session, retry_query
 from harness.statements import receive_sqlstate, send_statement
 from integration.logical_replication.consumer import SCHEMA, Consumer
@@ -37,7 +37,7 @@ def test_acknowledged_commits_keep_their_order(start_cluster, tmp_path, killed_n
 
 @pytest.mark.exclusive
 @pytest.mark.namespaces
-@pytest.mark.parametrize("steps_in_partition", [False, pytest.param(True, marks=intermittent_bug)])
+@pytest.mark.parametrize("steps_in_partition", [False, True])
 def test_isolated_majority_inverts_commits(
         start_partitioned_cluster, tmp_path, monkeypatch, steps_in_partition):
     """FEED-2: a commit beyond a partition follows an earlier one from a faster clock."""
@@ -70,7 +70,6 @@ def test_isolated_majority_inverts_commits(
                 [first_key, second_key])
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 def test_corrected_clock_blocks_commits(start_cluster, tmp_path):
     """REP-6: commits continue without controllers after a wall clock has been ahead."""

@@ -17,6 +17,11 @@
 namespace tessera {
 namespace {
 
+Task<> send_announcement(RpcPeer& worker, proto::CommitAnnouncement announcement) {
+  const auto result = co_await worker.call_method<proto::CommitAnnouncementResponse>(announcement);
+  EXPECT_EQ(result.status, RpcStatus::kOk);
+}
+
 class ChangeStream : public testing::Test {
  protected:
   ChangeStream() {
@@ -27,7 +32,17 @@ class ChangeStream : public testing::Test {
   void run_statement(const std::string& text) {
     simulator_.run_task(client_.get_loop(), client_.execute_with_retries(text));
   }
-  // A leader would pass a shifted wall clock on to the other workers.
+  // Puts the hybrid clock of `worker` ahead of the leading clock by `offset`.
+  void advance_hybrid_clock(SimulatedProcess& worker, Duration offset) {
+    SimulatedProcess& process = simulator_.add_process("announcer");
+    RpcServer& server = process.own_object(create_rpc_server(process, "", "tessera"));
+    proto::CommitAnnouncement announcement;
+    announcement.set_timestamp(worker.get_loop(0).get_wall_time() + offset.count());
+    simulator_.run_task(process.get_loop(0),
+                        send_announcement(server.get_node(0).get_peer(worker.get_name() + ":1", 0),
+                                          announcement));
+  }
+  // A leader would pass an advanced clock on to the other workers.
   void crash_controllers() {
     for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
   }
@@ -52,7 +67,7 @@ class ChangeStream : public testing::Test {
   void expect_commits_within_two_rounds(const std::string& query) {
     subscriber_.is_paused = true;
     simulator_.run_for(10s);
-    first_.primary->shift_wall_clock(1h);
+    advance_hybrid_clock(*first_.primary, 1h);
     subscriber_.is_paused = false;
     for (int count = 1; count <= 30; ++count) {
       if (!query.empty()) run_statement(query);
@@ -137,9 +152,8 @@ TEST_F(ChangeStream, ConfirmingTheNextLsnSkipsNoCommitOfTheNextNanosecond) {
   // Without time leases, a hybrid clock that is ahead of its wall clock advances in steps of 1.
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
-  first_.primary->shift_wall_clock(1h);
+  advance_hybrid_clock(*first_.primary, 1h);
   run_statement(make_deposit(first_));
-  first_.primary->shift_wall_clock(-1h);
   std::vector<SqlClient*> clients;
   for (const ScenarioCluster::Account& account : cluster_.accounts) {
     if (account.shard_id != first_.shard_id) continue;
@@ -168,9 +182,8 @@ TEST_F(ChangeStream, WriteIgnoresTheDefinitionNumbersOfACommitWithTheSameTimesta
   // Without time leases, the other hybrid clocks then advance in steps of 1.
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
-  first_.primary->shift_wall_clock(1h);
+  advance_hybrid_clock(*first_.primary, 1h);
   run_statement(make_deposit(first_));
-  first_.primary->shift_wall_clock(-1h);
   for (int round = 0; round < kRoundCount; ++round) {
     run_statement(
         "BEGIN; ALTER PUBLICATION accounts DROP TABLE accounts;"
@@ -209,7 +222,7 @@ TEST_F(ChangeStream, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
   ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(*second)), "0");
   crash_controllers();
   simulator_.partition_processes(cluster_.coordinators[0].process, *second->primary);
-  first_.primary->shift_wall_clock(1h);
+  advance_hybrid_clock(*first_.primary, 1h);
   const auto start_time = client_.get_loop().get_time();
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
   EXPECT_LT(client_.get_loop().get_time() - start_time, 100ms);
@@ -227,7 +240,7 @@ TEST_F(ChangeStream, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator
   crash_controllers();
   for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process})
     simulator_.partition_processes(cluster_.coordinators[0].process, *process);
-  first_.primary->shift_wall_clock(3s);
+  advance_hybrid_clock(*first_.primary, 3s);
   const auto start_time = client_.get_loop().get_time();
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
   EXPECT_LT(client_.get_loop().get_time() - start_time, 4s);
@@ -235,31 +248,84 @@ TEST_F(ChangeStream, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator
   expect_first_deposit_before_second();
 }
 
-TEST_F(ChangeStream, CommitOfAnIsolatedMajorityFollowsOneFromAFasterClock) {
-  subscriber_.is_paused = true;
-  std::vector<SimulatedProcess*> isolated = second_.followers;
-  isolated.push_back(second_.primary);
-  const auto is_isolated = [&](const SimulatedProcess* process) {
-    return std::ranges::count(isolated, process) != 0;
-  };
-  const auto first = std::ranges::find_if(cluster_.accounts, [&](const auto& account) {
-    return !is_isolated(account.primary) && !std::ranges::all_of(account.followers, is_isolated);
-  });
-  ASSERT_NE(first, cluster_.accounts.end());
-  first->primary->shift_wall_clock(1h);
-  simulator_.run_for(10s);
-  SqlClient other_client(cluster_.coordinators[1]);
-  // This caches the table and reserves ids.
-  ASSERT_EQ(cluster_.run_query(other_client, "BEGIN;" + make_deposit(second_) + "ROLLBACK"), "");
-  isolated.push_back(&cluster_.coordinators[1].process);
-  for (SimulatedProcess* process : isolated) simulator_.isolate_process(*process);
-  for (SimulatedProcess* source : isolated) {
-    for (SimulatedProcess* target : isolated) simulator_.unblock_link(*source, *target);
+// A partition separates the replicas of `second_` and coordinator 1 from all other nodes.
+class IsolatedMajority : public ChangeStream {
+ protected:
+  void SetUp() override {
+    subscriber_.is_paused = true;
+    isolated_.push_back(second_.primary);
+    const auto is_isolated = [&](const SimulatedProcess* process) {
+      return std::ranges::count(isolated_, process) != 0;
+    };
+    const auto found = std::ranges::find_if(cluster_.accounts, [&](const auto& account) {
+      return !is_isolated(account.primary) && !std::ranges::all_of(account.followers, is_isolated);
+    });
+    ASSERT_NE(found, cluster_.accounts.end());
+    connected_ = &*found;
+    isolated_.push_back(&cluster_.coordinators[1].process);
   }
-  simulator_.run_for(5s);
-  run_statement(make_deposit(*first));
+  void shift_wall_clock(Duration offset) {
+    connected_->primary->shift_wall_clock(offset);
+    simulator_.run_for(20s);
+  }
+  void start_partition() {
+    // This caches the table and reserves ids.
+    ASSERT_EQ(cluster_.run_query(other_client_, "BEGIN;" + make_deposit(second_) + "ROLLBACK"), "");
+    for (SimulatedProcess* process : isolated_) simulator_.isolate_process(*process);
+    for (SimulatedProcess* source : isolated_) {
+      for (SimulatedProcess* target : isolated_) simulator_.unblock_link(*source, *target);
+    }
+  }
+  void expect_ordered_commits() {
+    simulator_.run_for(5s);
+    run_statement(make_deposit(*connected_));
+    ASSERT_EQ(cluster_.run_query(other_client_, make_deposit(second_)), "");
+    expect_deposit_before_second(*connected_);
+  }
+
+  std::vector<SimulatedProcess*> isolated_ = second_.followers;
+  const ScenarioCluster::Account* connected_ = nullptr;
+  SqlClient& other_client_ = open_client(cluster_, 1);
+};
+
+TEST_F(IsolatedMajority, CommitFollowsOneFromAFasterClock) {
+  shift_wall_clock(1h);
+  start_partition();
+  expect_ordered_commits();
+}
+
+TEST_F(IsolatedMajority, CommitFollowsOneAfterAClockStepInThePartition) {
+  simulator_.run_for(10s);
+  start_partition();
+  connected_->primary->shift_wall_clock(1h);
+  expect_ordered_commits();
+}
+
+TEST_F(IsolatedMajority, CommitFollowsOneFromACorrectedClock) {
+  shift_wall_clock(1h);
+  shift_wall_clock(-1h);
+  start_partition();
+  expect_ordered_commits();
+}
+
+TEST_F(ChangeStream, CorrectedClockDelaysNoCommitWithoutControllers) {
+  subscriber_.is_paused = true;
+  SqlClient& other_client = open_client(cluster_, 1);
+  ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(second_)), "0");
+  for (const Duration offset : {1h, -1h}) {
+    second_.primary->shift_wall_clock(offset);
+    simulator_.run_for(20s);
+  }
+  run_statement("CREATE TABLE others (id int)");
+  crash_controllers();
+  for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process})
+    simulator_.partition_processes(cluster_.coordinators[0].process, *process);
+  simulator_.run_for(10s);
+  const auto start_time = client_.get_loop().get_time();
+  ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
+  EXPECT_LT(client_.get_loop().get_time() - start_time, 500ms);
   ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
-  expect_deposit_before_second(*first);
+  expect_first_deposit_before_second();
 }
 
 TEST_F(ChangeStream, SlotAdvancesForAClientThatConfirmsOnlyCommits) {
@@ -309,7 +375,7 @@ TEST_F(ChangeStream, PausedCoordinatorInvalidatesNoSlotThatHasAdvanced) {
 TEST_F(ChangeStream, CommitFollowsOneFromBeforeTheRestartOfItsWorkerAndCoordinator) {
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
-  first_.primary->shift_wall_clock(1h);
+  advance_hybrid_clock(*first_.primary, 1h);
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
   for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process}) {
     process->crash_process();
@@ -326,7 +392,7 @@ TEST_F(ChangeStream, SlotCreationTakesFewRoundsDespiteAWallClockThatIsAhead) {
   subscriber_.is_paused = true;
   run_statement("CREATE TABLE others (id int)");
   crash_controllers();
-  first_.primary->shift_wall_clock(1h);
+  advance_hybrid_clock(*first_.primary, 1h);
   Subscriber other_subscriber(cluster_, "others");
   const Duration start_time = simulator_.get_elapsed_time();
   simulator_.run_task(client_.get_loop(), other_subscriber.start_subscription(client_));
