@@ -103,7 +103,8 @@ So a skew above 1 s still inverted commits across a partition. Two sides that bo
 | Refuse commits on the side without a majority of the workers | It breaks REP-6, and needs a check before each commit. Not built. |
 | Let each announced timestamp advance with the monotonic clock | One wrong clock would shift all timestamps for good, and a primary that has not committed stays unknown. Not built. |
 | **All workers follow the highest wall clock, which the controller distributes** | Chosen. It needs no commit, and falls again when that clock is corrected. |
-| Also ignore a worker's own wall clock, and freeze the leading one while a primary is dead | It would cover a step during the partition. Not built. |
+| **Also ignore a worker's own wall clock, and freeze the leading one while a primary does not report** | Added for [a step during the partition](bugs/clock-step-inverts-feed.md). |
+| **Advance a hybrid clock that is ahead at half the monotonic rate** | Added for [a corrected clock](bugs/corrected-clock-blocks-commits.md). Unlike the full rate, it returns to the wall clock. |
 
 ## DDL within a transaction
 

@@ -19,10 +19,10 @@ first delivers the follower's revocations. A link has at most one empty request 
 
 | Response | Round |
 |---|---|
-| A read whose snapshot the worker takes, a locking read, a write of no rows, an error, an advisory lock | Yes |
+| A read whose snapshot the worker takes, a locking read, a write before its commit, an error, an advisory lock | Yes |
 | The first round of a snapshot; `in progress`; an unreserved id | Yes |
 | A read at a given snapshot, the second round of a snapshot, the resolved timestamp | No: a successor commits above the ceilings, which need no clock |
-| A successful write | No: a deposed primary cannot commit it. Its `RETURNING` can thus be outdated in a transaction that then fails |
+| A write that commits in the same request | No: a deposed primary cannot log it |
 
 A locking request waits while it still counts as running. Otherwise a cutover could start during the wait, and fail it.
 

@@ -14,8 +14,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
   - Random keys before a lost redistribution: one attempt repeated rows, and a chained manifest is untried.
-  - Stopped clocks: [reads are confirmed](confirmation-rounds.md), but cached definitions, a write's `RETURNING` and a pause within a snapshot's rounds are not.
-  - A clock's step during a partition, for which [change-stream](change-stream.md) names a design.
+  - Stopped clocks: [reads and writes are confirmed](confirmation-rounds.md), but cached definitions are not. Nor is a snapshot whose coordinator and worker [both stop during its rounds](bugs/stopped-clock-breaks-snapshot-order.md).
   - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans: [an attempt](bugs/cursor-keeps-time-zone.md) at the sort failed. The remaining volatile calls, and a view of 0.5 that calls two overloads. A cursor's condition [before a `LATERAL` subquery](bugs/condition-before-lateral-function.md).
   - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
 - **A change of roles in doubt blocks unrelated statements.** [Other DDL no longer does](bugs/ddl-in-doubt-blocks-lookups.md). The rest needs a catalog row for each role, and has had no attempt.

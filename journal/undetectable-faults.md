@@ -55,7 +55,7 @@ four loaded cores, prepared point reads gave these rates in alternating runs of 
 
 That prototype was rejected. [Confirmation rounds](confirmation-rounds.md) have since replaced it for all reads of rows, snapshots and status lookups.
 
-A coordinator's cached views, functions and roles still expire by its clock, as do the time windows of a snapshot's rounds. The same argument applies to the caches: each statement would have to
+A coordinator's cached views, functions and roles still expire by its clock. The same argument applies to them: each statement would have to
 read shard 0, because every statement uses a role. That would put all traffic on one shard, and stop it during that shard's outages. It was not built.
 
 ## Other limits

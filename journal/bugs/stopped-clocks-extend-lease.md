@@ -10,7 +10,6 @@
 
 **Cost:** One round trip to a follower for such reads. Point reads take 1.3 to 1.9 times the CPU, and the mix 1.09 times. A paused follower delays reads once, by 1 ms.
 
-**Still open:** Such a coordinator's [cached definitions](../undetectable-faults.md#stopped-clocks), and the results of a write that then cannot commit.
-A round for each write would hold its locks for another round trip, and was not built.
+**Still open:** Such a coordinator's [cached definitions](../undetectable-faults.md#stopped-clocks).
 
 **Tests:** `ValidLease.*`, and `test_stopped_clocks_extend_lease`.

@@ -18,9 +18,9 @@ class LeadingClockTracker {
     clock.report_time = now;
   }
 
-  // A primary that is cut off cannot follow a step of the leading clock, so an estimate is published
-  // only after all primaries have reported again. Until its first one, this controller publishes
-  // nothing, and the workers keep what they have learned from an earlier leader.
+  // A primary that is cut off cannot follow a step of the leading clock, so an estimate is
+  // published only after all primaries have reported again. Until its first one, this controller
+  // publishes nothing, and the workers keep what they have learned from an earlier leader.
   void update_offset(const ClusterState& state, TimePoint now) {
     Duration maximum = Duration::min();
     for (const proto::ClusterShardRecord& shard : state.shards) {

@@ -77,7 +77,8 @@ class HybridClock {
   Timestamp follow_leading_clock() {
     const TimePoint now = loop_.get_time();
     const Duration slewed_time = now.time_since_epoch() / kClockSlewDivisor;
-    const Timestamp min_timestamp = std::max(latest_, apply_clock_offset(leading_clock_offset_, now));
+    const Timestamp min_timestamp =
+        std::max(latest_, apply_clock_offset(leading_clock_offset_, now));
     slewed_offset_ = std::max(slewed_offset_, Duration(min_timestamp) - slewed_time);
     return (slewed_time + slewed_offset_).count();
   }

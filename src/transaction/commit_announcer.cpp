@@ -93,8 +93,9 @@ TimePoint CommitAnnouncer::estimate_catch_up_time(Timestamp timestamp, TimePoint
                       leading_offset_ ? time : TimePoint::max());
     }
     if (recipient.slewed_offset) {
-      time = std::min(time, TimePoint((Duration(timestamp) - *recipient.slewed_offset) *
-                                          kClockSlewDivisor + kClockDriftMargin));
+      time = std::min(
+          time, TimePoint((Duration(timestamp) - *recipient.slewed_offset) * kClockSlewDivisor +
+                          kClockDriftMargin));
     }
     end_time = std::max(end_time, time);
   }

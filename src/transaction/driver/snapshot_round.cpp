@@ -142,9 +142,10 @@ bool should_collect_all_clocks(const DriverSession& session, size_t shard_count)
 // timestamp comes from the clock of some shard, so those clocks cover the acknowledged commits
 // without a wait for prepared transactions. A wait for one of `required_shard_ids` counts in
 // `retry_pacer`, and gives 40001 if that expires.
-Task<std::optional<RoundResult>> try_collect_all_clocks(DriverSession& session, proto::SnapshotRequest request,
-                                  std::span<const ShardId> required_shard_ids,
-                                  RetryPacer& retry_pacer) {
+Task<std::optional<RoundResult>> try_collect_all_clocks(DriverSession& session,
+                                                        proto::SnapshotRequest request,
+                                                        std::span<const ShardId> required_shard_ids,
+                                                        RetryPacer& retry_pacer) {
   ClusterView& view = session.context.cluster_view;
   const auto round = std::make_shared<Round>();
   round->failed_shard_ids = list_shards_with_primary(view);
@@ -215,8 +216,8 @@ Duration measure_rounds_on_workers(RoundResult collection, const RoundResult& an
     for (const WorkerTiming& first :
          std::ranges::equal_range(collection.timings, second.peer, {}, &WorkerTiming::peer)) {
       max_delay_age = std::max(max_delay_age, second.start_time - first.start_time);
-      max_transit_duration = std::max(
-          max_transit_duration, second.start_time - (announcement_time + first.clock_offset));
+      max_transit_duration = std::max(max_transit_duration,
+                                      second.start_time - (announcement_time + first.clock_offset));
     }
   }
   return max_delay_age + max_transit_duration;
@@ -260,7 +261,7 @@ Task<Timestamp> run_snapshot_rounds(DriverSession& session,
         continue;
       }
     } else if (auto result = co_await try_collect_all_clocks(session, request, shard_ids,
-                                                clock_pacer.emplace(context))) {
+                                                             clock_pacer.emplace(context))) {
       collection = std::move(*result);
     } else {
       // No later attempt repeats this wait, so it must not raise `delay`.
@@ -277,9 +278,9 @@ Task<Timestamp> run_snapshot_rounds(DriverSession& session,
     const RoundResult announced =
         co_await run_round(session, announcement, shard_ids, requires_all_shards);
     const TimePoint now = context.loop.get_time();
-    const Duration duration = std::max(
-        now - start_time,
-        measure_rounds_on_workers(std::move(collection), announced, announcement_time));
+    const Duration duration =
+        std::max(now - start_time,
+                 measure_rounds_on_workers(std::move(collection), announced, announcement_time));
     const bool is_within_delay = duration <= delay;
     if (is_within_delay) {
       context.snapshot_duration += (duration - context.snapshot_duration) / 8;

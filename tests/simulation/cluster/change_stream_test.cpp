@@ -38,9 +38,9 @@ class ChangeStream : public testing::Test {
     RpcServer& server = process.own_object(create_rpc_server(process, "", "tessera"));
     proto::CommitAnnouncement announcement;
     announcement.set_timestamp(worker.get_loop(0).get_wall_time() + offset.count());
-    simulator_.run_task(process.get_loop(0),
-                        send_announcement(server.get_node(0).get_peer(worker.get_name() + ":1", 0),
-                                          announcement));
+    simulator_.run_task(
+        process.get_loop(0),
+        send_announcement(server.get_node(0).get_peer(worker.get_name() + ":1", 0), announcement));
   }
   // A leader would pass an advanced clock on to the other workers.
   void crash_controllers() {

@@ -1,0 +1,16 @@
+# A step of a wall clock during a partition inverted a feed
+
+**Found by:** the list of known bugs.
+
+**Symptom:** A partition isolated a coordinator and a shard's majority, and then a wall clock on the other side stepped forward. The feed sent a later commit of the isolated side first.
+
+**Cause:** That worker followed its own wall clock, and the controller passed the step on to the workers that it could reach.
+
+**Fix:** While a slot exists, the [leading clock](../change-stream.md#commit-order) replaces a worker's wall clock. The controller publishes an estimate only after all primaries have reported again.
+Waiting until it counts a primary as dead would be too late. No commit waits for this.
+
+**Cost:** Commit times follow a step about two heartbeats later, and not at all while a primary or all controllers are unreachable.
+
+**Limit:** A step reaches the workers in separate messages. A partition that starts between them still divides the clocks, and so the step must have preceded it by a few heartbeats.
+
+**Tests:** `IsolatedMajority.*`, and `test_isolated_majority_inverts_commits[True]`. The tests of announcements now advance a hybrid clock directly, because a wall clock no longer does.
