@@ -305,6 +305,8 @@ TEST_F(IsolatedMajority, CommitFollowsOneFromACorrectedClock) {
   shift_wall_clock(1h);
   shift_wall_clock(-1h);
   start_partition();
+  // Each read advances the hybrid clock by at least 1 ns.
+  for (int count = 0; count < 1000; ++count) run_statement(make_balance_query(*connected_));
   expect_ordered_commits();
 }
 
@@ -388,15 +390,27 @@ TEST_F(ChangeStream, CommitFollowsOneFromBeforeTheRestartOfItsWorkerAndCoordinat
   expect_first_deposit_before_second();
 }
 
-TEST_F(ChangeStream, SlotCreationTakesFewRoundsDespiteAWallClockThatIsAhead) {
+Task<> start_subscription(Subscriber& subscriber, SqlClient& client, bool& has_started) {
+  co_await subscriber.start_subscription(client);
+  has_started = true;
+}
+
+TEST_F(ChangeStream, SlotCreationTakesFewRoundsDespiteAClockThatIsAhead) {
   subscriber_.is_paused = true;
   run_statement("CREATE TABLE others (id int)");
   crash_controllers();
-  advance_hybrid_clock(*first_.primary, 1h);
+  simulator_.run_for(2s);
+  bool is_resolving = false;
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    is_resolving |= frame.is_request<proto::ResolvedTimestampRequest>();
+  });
   Subscriber other_subscriber(cluster_, "others");
-  const Duration start_time = simulator_.get_elapsed_time();
-  simulator_.run_task(client_.get_loop(), other_subscriber.start_subscription(client_));
-  EXPECT_LT(simulator_.get_elapsed_time() - start_time, 1s);
+  bool has_started = false;
+  client_.get_loop().spawn_task(start_subscription(other_subscriber, client_, has_started));
+  // The slot's first snapshot would pass an earlier lead on to all workers.
+  ASSERT_TRUE(simulator_.run_until([&] { return is_resolving; }));
+  advance_hybrid_clock(*first_.primary, 1h);
+  EXPECT_TRUE(simulator_.run_until([&] { return has_started; }, 1s));
   simulator_.crash_all_processes();
 }
 
