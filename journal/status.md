@@ -105,7 +105,7 @@ Built: the [change stream](change-stream.md), publications, durable slots and `p
 - Not started: subscriptions, slots that divide the shards, temporary slots, row filters, column lists, subsets of `publish`, `pg_lsn`,
   the slot functions that Debezium needs, and the lag in metrics and the console.
 - A stream cost the mix 6 to 30% more CPU time at 8,000 transactions/s. It is not measured at 100,000.
-- A lagging slot holds the horizon of all databases.
+- A lagging slot [holds the horizon of all databases](bugs/unpublished-shard-pauses-stream.md).
 - Untested: an abandonment that loses a streamed commit.
 
 ## Production

@@ -60,7 +60,8 @@ Task<> ChangeReader::wait_before_retry(const SqlError& error) {
 }
 
 Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp last,
-                                                   const proto::ChangeFilter& filter) {
+                                                   const proto::ChangeFilter& filter,
+                                                   std::vector<ShardId> shard_ids) {
   proto::ChangeBatchRequest request;
   request.set_first_timestamp(first);
   request.set_last_timestamp(last);
@@ -74,15 +75,15 @@ Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp la
     batch_size = batch_size > kMinLoopBatchSize ? batch_size / 4 : 0;
   }
   std::vector<proto::ChangeBatch> responses;
-  for (std::vector<ShardId> missing_ids = list_all_shards(view_); !missing_ids.empty();) {
+  for (std::vector<ShardId> missing_ids = std::move(shard_ids); !missing_ids.empty();) {
     auto groups = std::move(group_by_primary(view_, std::exchange(missing_ids, {})).get_groups());
     if (responses.empty())
       request.set_max_byte_count(std::max(batch_size / groups.size(), kMinLoopBatchSize));
     std::vector<RpcResult<proto::ChangeBatch>> results(groups.size());
     TaskGroup calls(loop_);
     for (size_t index = 0; index < groups.size(); ++index) {
-      const auto& [peer, shard_ids] = groups[index];
-      request.mutable_shard_ids()->Assign(shard_ids.begin(), shard_ids.end());
+      const auto& [peer, group] = groups[index];
+      request.mutable_shard_ids()->Assign(group.begin(), group.end());
       calls.start_task(peer->call_method<proto::ChangeBatch>(request, kChangeRequestTimeout),
                        results[index]);
     }
@@ -119,8 +120,8 @@ Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp la
 }
 
 Task<> ChangeReader::read_transaction(Timestamp timestamp, const proto::ChangeFilter& filter,
-                                      Consumer consume) {
-  if (const Batch batch = co_await read_batch(timestamp, timestamp, filter);
+                                      std::vector<ShardId> shard_ids, Consumer consume) {
+  if (const Batch batch = co_await read_batch(timestamp, timestamp, filter, shard_ids);
       batch.end_timestamp > timestamp)
     co_return co_await consume(batch.changes);
   proto::ChangePageRequest request;
@@ -128,8 +129,7 @@ Task<> ChangeReader::read_transaction(Timestamp timestamp, const proto::ChangeFi
   *request.mutable_filter() = filter;
   // Each pass delivers one kind of change from one shard. A shard's first pass finds its others.
   std::set<std::pair<proto::RowChange::Kind, ShardId>> passes;
-  for (const ShardId shard_id : list_all_shards(view_))
-    passes.emplace(proto::RowChange::DELETION, shard_id);
+  for (const ShardId shard_id : shard_ids) passes.emplace(proto::RowChange::DELETION, shard_id);
   for (; !passes.empty(); passes.erase(passes.begin())) {
     const auto [kind, shard_id] = *passes.begin();
     co_await read_pages(request, shard_id, kind, [&](std::span<const proto::RowChange> changes) {

@@ -11,7 +11,7 @@
 
 namespace tessera {
 
-// Reads the committed changes of all shards at resolved timestamps, in bounded memory. It waits for
+// Reads the committed changes of shards at resolved timestamps, in bounded memory. It waits for
 // unavailable shards, and throws 72000 if the changes are no longer retained. Transactions with the
 // same commit timestamp count as one.
 class ChangeReader {
@@ -34,9 +34,11 @@ class ChangeReader {
 
   // Returns the first transactions from `first` through `last`. The batch ends at `first` if the
   // transaction there needs read_transaction.
-  Task<Batch> read_batch(Timestamp first, Timestamp last, const proto::ChangeFilter& filter);
+  Task<Batch> read_batch(Timestamp first, Timestamp last, const proto::ChangeFilter& filter,
+                         std::vector<ShardId> shard_ids);
   // Delivers the changes of a transaction of any size, ordered by kind.
-  Task<> read_transaction(Timestamp timestamp, const proto::ChangeFilter& filter, Consumer consume);
+  Task<> read_transaction(Timestamp timestamp, const proto::ChangeFilter& filter,
+                          std::vector<ShardId> shard_ids, Consumer consume);
   // Delivers the rows that the transaction at `timestamp` has loaded into its new relation as
   // insertions, even if that has been dropped.
   Task<> read_relation(Timestamp timestamp, RelationId id, std::vector<ShardId> shard_ids,

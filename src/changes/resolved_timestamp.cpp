@@ -12,6 +12,14 @@ constexpr Duration kResolutionTimeout = 1s;
 
 }  // namespace
 
+Timestamp ResolvedTimestampTracker::get_timestamp(std::span<const ShardId> shard_ids) const {
+  if (published_timestamps_.empty()) return 0;
+  Timestamp minimum = kMaxTimestamp;
+  for (const ShardId shard_id : shard_ids)
+    minimum = std::min(minimum, published_timestamps_[shard_id]);
+  return minimum;
+}
+
 Task<> ResolvedTimestampTracker::wait_for_advance() {
   const TimePoint now = loop_.get_time();
   polling_deadline_ = now + kResolutionTimeout;
@@ -51,8 +59,10 @@ void ResolvedTimestampTracker::send_request(RpcPeer& peer, std::vector<ShardId> 
 }
 
 void ResolvedTimestampTracker::publish_timestamp() {
-  const Timestamp minimum = std::ranges::min(shard_timestamps_);
-  if (std::exchange(timestamp_, minimum) != minimum) advanced_.notify_all();
+  if (published_timestamps_ == shard_timestamps_) return;
+  published_timestamps_ = shard_timestamps_;
+  timestamp_ = std::ranges::min(shard_timestamps_);
+  advanced_.notify_all();
 }
 
 }  // namespace tessera

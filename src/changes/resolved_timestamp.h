@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "changes/change_messages.pb.h"
@@ -10,16 +11,19 @@ namespace tessera {
 
 // Tracks the cluster's resolved timestamp on one coordinator event loop: every commit at or below
 // it is in the stores of its primaries, and no further one can appear. It sends requests only while
-// a consumer waits. An unavailable shard or a transaction in doubt stops it.
+// a consumer waits. An unavailable shard or a transaction in doubt stops it, but not that of
+// other shards.
 class ResolvedTimestampTracker {
  public:
   ResolvedTimestampTracker(EventLoop& loop, ClusterView& view) : loop_(loop), view_(view) {}
 
   // Never decreases. 0 until every shard has answered.
   [[nodiscard]] Timestamp get_timestamp() const { return timestamp_; }
+  // The same for only `shard_ids`, which must not be empty.
+  [[nodiscard]] Timestamp get_timestamp(std::span<const ShardId> shard_ids) const;
   // Returns the highest clock value that a worker has reported.
   [[nodiscard]] Timestamp get_max_clock() const { return max_clock_; }
-  // Returns when the timestamp has advanced, or after 200 ms.
+  // Returns when the timestamp of any shard has advanced, or after 200 ms.
   Task<> wait_for_advance();
 
  private:
@@ -31,6 +35,8 @@ class ResolvedTimestampTracker {
   ClusterView& view_;
   // Indexed by ShardId. A shard that does not answer keeps its value.
   std::vector<Timestamp> shard_timestamps_;
+  // Its copy from the end of the last round.
+  std::vector<Timestamp> published_timestamps_;
   Timestamp timestamp_ = 0;
   Timestamp max_clock_ = 0;
   size_t pending_call_count_ = 0;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/publications.h"
-#include "changes/resolved_timestamp.h"
 #include "coordinator/logical/pgoutput_writer.h"
 #include "coordinator/logical/publication_ddl.h"
 #include "coordinator/logical/slot_commands.h"
@@ -201,7 +200,7 @@ class ChangeSender final : public TableChangeConsumer {
     received_position_ = convert_lsn_to_position(reader.read_integer<Lsn>());
     // `start_position` can be in the future, where later slots would find no changes retained.
     const Timestamp max_position =
-        std::min(stream_.get_position(), session_.loop.resolved_timestamp->get_timestamp() + 1);
+        std::min(stream_.get_position(), stream_.get_resolved_timestamp() + 1);
     const Lsn flushed_lsn =
         lsn_mapper_.resolve_confirmation(reader.read_integer<Lsn>(), max_position);
     if (upgrade_lsn(flushed_lsn) > upgrade_lsn(slot_.confirmed_lsn))

@@ -27,6 +27,10 @@ TableChangeStream::TableChangeStream(SessionContext& session, Timestamp position
               [&consumer] { return consumer.flush_changes(); }),
       position_(position) {}
 
+std::vector<ShardId> TableChangeStream::list_shards(const Selection& selection) const {
+  return list_streamed_shards(selection, session_.loop.cluster_view.get_shard_count());
+}
+
 Task<> TableChangeStream::load_catalog() {
   Row parameters{Value::from_integer(session_.catalog.get_database_oid())};
   std::vector<Row> rows = co_await session_.transaction.read_rows_separately(
@@ -61,11 +65,15 @@ bool TableChangeStream::changes_catalog(const proto::RowChange& change) const {
 
 Task<> TableChangeStream::deliver_changes() {
   ResolvedTimestampTracker& resolved = *session_.loop.resolved_timestamp;
-  if (resolved.get_timestamp() < position_) co_await resolved.wait_for_advance();
-  if (resolved.get_timestamp() < position_) co_return;
-  if (!catalog_) co_await load_catalog();
+  // The selection holds up to the next change of the catalog, which ends the batch.
+  const std::vector<ShardId> shard_ids = list_shards(selection_);
+  if (resolved.get_timestamp(shard_ids) < position_) co_await resolved.wait_for_advance();
+  const Timestamp last_timestamp = resolved.get_timestamp(shard_ids);
+  resolved_timestamp_ = std::max(resolved_timestamp_, last_timestamp);
+  if (last_timestamp < position_) co_return;
+  if (!catalog_) co_return co_await load_catalog();
   auto [changes, end_timestamp, charge] = co_await reader_.read_batch(
-      position_, resolved.get_timestamp(), add_catalog_relations(make_change_filter(selection_)));
+      position_, last_timestamp, add_catalog_relations(make_change_filter(selection_)), shard_ids);
   const auto catalog_change =
       std::ranges::find_if(changes, std::bind_front(&TableChangeStream::changes_catalog, this));
   const bool needs_separate_read = catalog_change != changes.end() || end_timestamp == position_;
@@ -132,8 +140,9 @@ Task<> TableChangeStream::collect_catalog_changes(std::span<const proto::RowChan
 Task<std::vector<DefinitionChange>> TableChangeStream::read_definition_changes() {
   const proto::ChangeFilter filter = add_catalog_relations({});
   CatalogChanges found;
-  co_await reader_.read_transaction(
-      position_, filter, [&](auto changes) { return collect_catalog_changes(changes, found); });
+  co_await reader_.read_transaction(position_, filter, list_shards({}), [&](auto changes) {
+    return collect_catalog_changes(changes, found);
+  });
   for (const DefinitionChange& change : found.logged_changes) {
     found.old_entries.erase(change.oid);
     found.new_entries.erase(change.oid);
@@ -161,9 +170,9 @@ Task<> TableChangeStream::deliver_segment(const TransactionSegment& segment) {
   }
   if (segment.written_tables.empty()) co_return;
   const proto::ChangeFilter filter = make_change_filter(segment.written_tables);
-  co_await reader_.read_transaction(position_, filter, [&](auto changes) {
-    return write_changes(segment.written_tables, changes);
-  });
+  co_await reader_.read_transaction(
+      position_, filter, list_shards(segment.written_tables),
+      [&](auto changes) { return write_changes(segment.written_tables, changes); });
   co_await consumer_.flush_changes();
 }
 

@@ -26,6 +26,8 @@ class TableChangeStream {
 
   // The consumer has received all commits below it.
   [[nodiscard]] Timestamp get_position() const { return position_; }
+  // Returns the highest resolved timestamp that the stream has found for its tables.
+  [[nodiscard]] Timestamp get_resolved_timestamp() const { return resolved_timestamp_; }
   // Delivers the next transactions, or waits briefly for the resolved timestamp.
   Task<> deliver_changes();
 
@@ -37,6 +39,7 @@ class TableChangeStream {
     StreamCatalog new_entries;
   };
 
+  [[nodiscard]] std::vector<ShardId> list_shards(const Selection& selection) const;
   Task<> load_catalog();
   // Returns the entry of a row of the catalog if it belongs into a StreamCatalog, or else null.
   [[nodiscard]] DescriptorPtr decode_entry(std::string_view stored_row) const;
@@ -55,6 +58,7 @@ class TableChangeStream {
   TableChangeConsumer& consumer_;
   ChangeReader reader_;
   Timestamp position_;
+  Timestamp resolved_timestamp_ = 0;
   // These two are as of `position_` - 1.
   std::optional<StreamCatalog> catalog_;
   Selection selection_;

@@ -1,5 +1,7 @@
 #include "coordinator/logical/table_selection.h"
 
+#include <set>
+
 #include "sql/plan/stored_text.h"
 
 namespace tessera {
@@ -54,6 +56,16 @@ proto::ChangeFilter make_change_filter(const Selection& selection) {
     if (table.end_definition_count) relation.set_end_definition_count(*table.end_definition_count);
   }
   return filter;
+}
+
+std::vector<ShardId> list_streamed_shards(const Selection& selection, uint32_t shard_count) {
+  std::set<ShardId> shard_ids{0};
+  for (const auto& [id, table] : selection) {
+    std::vector<ShardId> table_shard_ids = list_relation_shards(*table.descriptor, shard_count);
+    if (table_shard_ids.size() == shard_count) return table_shard_ids;
+    shard_ids.insert(table_shard_ids.begin(), table_shard_ids.end());
+  }
+  return {shard_ids.begin(), shard_ids.end()};
 }
 
 }  // namespace tessera

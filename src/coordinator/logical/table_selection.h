@@ -46,5 +46,7 @@ using Selection = std::map<RelationId, SelectedTable>;
 std::optional<SelectedTable> select_table(const TableSelector& selector,
                                           const DescriptorPtr& table);
 proto::ChangeFilter make_change_filter(const Selection& selection);
+// Returns the shards of `selection` and shard 0, which has the catalog, in ascending order.
+std::vector<ShardId> list_streamed_shards(const Selection& selection, uint32_t shard_count);
 
 }  // namespace tessera
