@@ -238,22 +238,54 @@ class Deparser {
             Form::kOperator};
   }
 
-  // Whether `node` compares row constructors, and a pair of their fields needs a qualified
-  // operator.
-  bool needs_field_comparisons(const ast::Expression& node) {
+  // Whether `node` compares row constructors without expansions.
+  static bool is_row_comparison(const ast::Expression& node) {
     constexpr std::string_view kSymbols[] = {"=", "<>", "<", "<=", ">", ">="};
     if (node.kind != Syntax::kInList &&
         (node.kind != Syntax::kOperator || std::ranges::count(kSymbols, node.text) == 0))
       return false;
-    bool needs_qualifier = false;
-    for (const ast::Expression& row : node.arguments) {
-      if (row.kind != Syntax::kRow) return false;
-      for (const ast::Expression& field : row.arguments) {
-        if (field.kind == Syntax::kStar || is_field_expansion(field)) return false;
-        needs_qualifier |= !get_overload_qualifier(get_type(field).id).empty();
+    return std::ranges::all_of(node.arguments, [](const ast::Expression& row) {
+      return row.kind == Syntax::kRow &&
+             std::ranges::none_of(row.arguments, [](const ast::Expression& field) {
+               return field.kind == Syntax::kStar || is_field_expansion(field);
+             });
+    });
+  }
+
+  // Whether `node` compares row constructors, and a pair of their fields needs a qualified
+  // operator.
+  bool needs_field_comparisons(const ast::Expression& node) {
+    return is_row_comparison(node) &&
+           std::ranges::any_of(node.arguments, [&](const ast::Expression& row) {
+             return std::ranges::any_of(row.arguments, [&](const ast::Expression& field) {
+               return !get_overload_qualifier(get_type(field).id).empty();
+             });
+           });
+  }
+
+  // Prints a simple CASE or an operator on two rows, with the types of the compared values.
+  Term print_typed_comparisons(const ast::Expression& node) {
+    std::map<const ast::Expression*, std::string> texts;
+    const auto add_operands = [&](std::string_view symbol, const ast::Expression& left,
+                                  const ast::Expression& right, bool includes_left) {
+      const TypeId left_type = get_type(left).id;
+      if (left_type == TypeId::kUnknown && !includes_left) return;
+      if (is_record_type(left_type) || is_record_type(get_type(right).id)) return;
+      const auto types = resolve_operator(symbol, left_type, get_type(right).id).argument_types;
+      if (includes_left) texts[&left] = '(' + print_as(left, types[0]).text + ')';
+      texts[&right] = '(' + print_as(right, types[1]).text + ')';
+    };
+    const std::vector<ast::Expression>& arguments = node.arguments;
+    if (node.kind == Syntax::kSimpleCase) {
+      for (size_t index = 1; index + 1 < arguments.size(); index += 2)
+        add_operands("=", arguments[0], arguments[index], /*includes_left=*/false);
+    } else {
+      for (size_t index = 0; index < arguments[0].arguments.size(); ++index) {
+        add_operands(node.text, arguments[0].arguments[index], arguments[1].arguments.at(index),
+                     /*includes_left=*/true);
       }
     }
-    return needs_qualifier;
+    return print_verbatim(node, texts);
   }
 
   // Prints a comparison of two rows as comparisons of their fields.
@@ -412,6 +444,11 @@ class Deparser {
   Term print_term(const ast::Expression& expression) {
     const std::vector<ast::Expression>& arguments = expression.arguments;
     if (needs_field_comparisons(expression)) return print_row_comparison(expression);
+    if (options_.has_typed_comparisons &&
+        (expression.kind == Syntax::kSimpleCase ||
+         (expression.kind == Syntax::kOperator && is_row_comparison(expression)))) {
+      return print_typed_comparisons(expression);
+    }
     if (std::ranges::count(arguments, Syntax::kRow, &ast::Expression::kind) > 0) {
       return print_verbatim(expression);
     }

@@ -62,3 +62,18 @@ def test_type_change_validates_indexes(check_sql_case):
 def test_index_keeps_identity_function(check_sql_case):
     """IDX-1, CON-1: an index on a function that returns its argument follows that function."""
     check_sql_case()
+
+
+def test_replaced_primary_key_keeps_name(check_sql_case):
+    """SQL-1: a name that ALTER TABLE has dropped is free for its later actions."""
+    check_sql_case()
+
+
+def test_type_change_to_domain_takes_overload(check_sql_case):
+    """SQL-1: checks and indexes call the overload for the new type of their column."""
+    check_sql_case()
+
+
+def test_type_change_keeps_compared_types(check_sql_case):
+    """SQL-1: a stored CASE or comparison of rows keeps its operands' types after a type change."""
+    check_sql_case()

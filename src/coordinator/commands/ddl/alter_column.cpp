@@ -284,7 +284,7 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
   }
   co_await check_type_change(index);
   add_named_type_reference(column.type, table_);
-  if (type.id != column.type.id) {
+  if (type.get_declared_type() != column.type.get_declared_type()) {
     add_explicit_casts(table_, *stored_, index, context);
     clear_default_operator_classes(table_, index);
   }

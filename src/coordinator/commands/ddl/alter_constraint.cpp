@@ -76,7 +76,7 @@ Task<> TableAlteration::add_constraints(const ast::TableConstraints& constraints
       add_check_test(check, /*is_enforced=*/false);
   }
   if (constraints.primary_key) {
-    co_await name_primary_key(session_, constraints, table_);
+    co_await name_primary_key(session_, constraints, table_, stored_->primary_key_name);
     // Rows are stored by their primary key.
     needs_rewrite_ = true;
   }

@@ -6,12 +6,12 @@
 namespace tessera {
 
 Task<> name_primary_key(SessionContext& session, const ast::TableConstraints& constraints,
-                        RelationDescriptor& table) {
+                        RelationDescriptor& table, std::string dropped_name) {
   if (!constraints.primary_key || !constraints.primary_key->name.empty()) co_return;
   std::vector<std::string> used_names{table.name};
   for (const CheckConstraint& check : table.check_constraints) used_names.push_back(check.name);
   table.primary_key_name = co_await session.catalog.choose_relation_name(
-      table.schema, table.name, "", "pkey", std::move(used_names));
+      table.schema, table.name, "", "pkey", std::move(used_names), std::move(dropped_name));
 }
 
 Task<DescriptorPtr> add_enforcing_constraints(SessionContext& session, DescriptorPtr table,

@@ -237,10 +237,12 @@ Task<std::string> SessionCatalog::open_temporary_schema() {
 
 Task<std::string> SessionCatalog::choose_relation_name(std::string schema, std::string table,
                                                        std::string column, std::string label,
-                                                       std::vector<std::string> excluded_names) {
+                                                       std::vector<std::string> excluded_names,
+                                                       std::string dropped_name) {
   CatalogKey key = make_key({std::move(schema), join_name(table, column, label)});
   for (int number = 1;; ++number) {
     if (std::ranges::count(excluded_names, key.name) == 0) {
+      if (key.name == dropped_name) co_return key.name;
       if (!co_await find_entry(key, Source::kCatalog)) co_return key.name;
     }
     key.name = join_name(table, column, label + std::to_string(number));

@@ -109,9 +109,11 @@ class SessionCatalog : public CatalogStore {
   // Creates the temporary schema if necessary, and returns its name.
   Task<std::string> open_temporary_schema();
   // Returns table[_column]_label, with a number if `schema` or `excluded_names` has that name.
+  // `dropped_name` counts as absent from `schema`.
   Task<std::string> choose_relation_name(std::string schema, std::string table, std::string column,
                                          std::string label,
-                                         std::vector<std::string> excluded_names = {});
+                                         std::vector<std::string> excluded_names = {},
+                                         std::string dropped_name = {});
 
   // Returns all entries of the database, schemas included.
   Task<std::vector<DescriptorPtr>> list_entries() { return list_entries(database_oid_); }

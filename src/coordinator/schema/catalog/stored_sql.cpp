@@ -78,7 +78,7 @@ void add_explicit_casts(RelationDescriptor& table, const RelationDescriptor& old
   context.format_context = {};
   const std::vector<DescriptorPtr> enums = list_type_entries(old_table);
   context.tables = enums;
-  const DeparseOptions options{.format_type = format_stored_type};
+  const DeparseOptions options{.format_type = format_stored_type, .has_typed_comparisons = true};
   rebind_conditions(table, old_table, context, [&](const std::string& text) {
     if (!mentions_column(text, column_index)) return std::string();
     return deparse_expression(context, copy_binding_inputs(old_table, text),
@@ -107,7 +107,8 @@ Task<bool> resolve_overloads(SessionCatalog& catalog, RelationDescriptor& table,
   rebind_conditions(table, original, context, [&](const std::string& text) {
     bool has_retyped_column = false;
     for (uint32_t index = 0; index < old_table.columns.size(); ++index) {
-      has_retyped_column |= old_table.columns[index].type.id != original.columns[index].type.id &&
+      has_retyped_column |= old_table.columns[index].type.get_declared_type() !=
+                                original.columns[index].type.get_declared_type() &&
                             mentions_column(text, index);
     }
     const bool has_overloaded_call = std::ranges::any_of(

@@ -1,0 +1,15 @@
+# A type change bound some checks and indexes otherwise than PostgreSQL
+
+**Found by:** an independent model run that tested migrations.
+
+**Symptom:** After `varchar` had become `citext`, `CASE c WHEN 'a'` and `(c, o) > ('a', 1)` ignored case. After a change between a domain and its base type, a call kept its overload.
+
+**Cause:** A type change first writes the implicit casts into the text, as PostgreSQL has stored them. It omitted those two forms, and did nothing if the base type was the same.
+
+**Fix:** It covers both forms, and compares the declared types.
+
+**Cost:** None.
+
+**Differences that stay:** After `date` has become `timestamp`, `c AT TIME ZONE 'UTC'` and `date(c)` keep their conversions, which PostgreSQL's own text loses.
+
+**Tests:** `test_type_change_keeps_compared_types`, `test_type_change_to_domain_takes_overload`.

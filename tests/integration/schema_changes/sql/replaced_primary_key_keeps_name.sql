@@ -1,0 +1,18 @@
+CREATE TABLE orders (id serial PRIMARY KEY, buyer_id int NOT NULL, code int UNIQUE);
+INSERT INTO orders (buyer_id, code) VALUES (1, 1);
+CREATE VIEW key_names AS SELECT string_agg(conname, ' ' ORDER BY conname) FROM pg_constraint WHERE conrelid = 'orders'::regclass;
+SELECT 'control', * FROM key_names;
+ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (buyer_id, id);
+TABLE key_names;
+INSERT INTO orders VALUES (1, 1, 2) ON CONFLICT ON CONSTRAINT orders_pkey DO NOTHING;
+ALTER TABLE orders DROP CONSTRAINT orders_code_key, ADD UNIQUE (code);
+TABLE key_names;
+ALTER TABLE orders DROP COLUMN id, ADD COLUMN id serial PRIMARY KEY;
+SELECT *, pg_get_serial_sequence('orders', 'id') FROM key_names;
+ALTER TABLE orders DROP COLUMN id, ADD PRIMARY KEY (buyer_id);
+TABLE key_names;
+ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD CONSTRAINT orders_pkey UNIQUE (buyer_id), ADD PRIMARY KEY (code);
+TABLE key_names;
+ALTER TABLE orders DROP CONSTRAINT orders_pkey1, ADD PRIMARY KEY (code, buyer_id);
+TABLE key_names;
+SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = 'orders'::regclass ORDER BY 1;

@@ -1,0 +1,15 @@
+CREATE DOMAIN amount AS int;
+CREATE FUNCTION is_valid(int) RETURNS bool IMMUTABLE RETURN $1 > 0;
+CREATE FUNCTION is_valid(amount) RETURNS bool IMMUTABLE RETURN $1 > 10;
+CREATE TABLE payments (total int CHECK (is_valid(total)), fee int CHECK (fee + 1 > 0));
+CREATE INDEX ON payments (is_valid(total), (fee + 1));
+INSERT INTO payments VALUES (5, 1);
+SELECT 'control', total FROM payments;
+ALTER TABLE payments ALTER total TYPE amount;
+UPDATE payments SET total = 20;
+ALTER TABLE payments ALTER total TYPE amount, ALTER fee TYPE amount;
+INSERT INTO payments VALUES (5, 1);
+ALTER TABLE payments ALTER total TYPE int, ALTER fee TYPE int;
+INSERT INTO payments VALUES (5, 1);
+INSERT INTO payments VALUES (5, -1);
+SELECT total FROM payments WHERE is_valid(total) ORDER BY 1;
