@@ -12,3 +12,5 @@ index accepted a duplicate. An index on `json`, or with the operator class of an
 **Cost:** Such a migration now fails, as in PostgreSQL. Stored indexes are not changed, so the changelog has an upgrade step.
 
 **Tests:** `test_type_change_validates_indexes`.
+
+**A regression on the way:** The check first read the stored bound forms, which lack a function's declared volatility, and so refused an `IMMUTABLE` wrapper of `to_char`. It binds the text now. The SQL case `function_dependencies` shows that.

@@ -318,12 +318,15 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
 }
 
 void TableAlteration::validate_retyped_indexes(const BindingContext& context) const {
+  // A stored form has the volatility of an inlined body, instead of its function's declared one.
+  RelationDescriptor table = table_;
+  table.bound_expressions.clear();
   for (const uint32_t column_index : retyped_columns_) {
     if (std::ranges::count(table_.primary_key, column_index) > 0)
-      validate_index_expressions(bind_table_index(table_, BoundIndex::kPrimaryKey, context));
+      validate_index_expressions(bind_table_index(table, BoundIndex::kPrimaryKey, context));
     for (uint32_t position = 0; position < table_.indexes.size(); ++position) {
       if (uses_column(table_.indexes[position], column_index))
-        validate_index_expressions(bind_table_index(table_, position, context));
+        validate_index_expressions(bind_table_index(table, position, context));
     }
   }
 }
