@@ -113,20 +113,30 @@ def test_unrepeatable_rewrite_sets_rows_aside(start_cluster):
     check_equal(run_until_success(session, "SELECT count(*) FROM orders"), [(200,)])
 
 
-@known_bug
-def test_random_keys_before_redistribution_lose_updates(start_cluster):
-    """REP-13: intact shards keep their updates after lost rewrites with random keys."""
-    cluster = start_cluster(workers=4, shards=16, threads=1)
+def check_updates_after_random_keys(cluster, redistribution_count):
     session = cluster.open_session()
     session.run_query(CREATION)
     session.run_query("SELECT create_distributed_table('orders', 'id')")
     statements = [
         "ALTER TABLE orders ALTER id TYPE uuid USING gen_random_uuid()",
-        "ALTER TABLE orders ALTER id TYPE text",
+        *["ALTER TABLE orders ALTER id TYPE text USING id || 'x'"] * redistribution_count,
         "UPDATE orders SET tenant = 0",
     ]
     lose_statements(cluster, session, statements, catalog_loses_commits=False)
     check_equal(run_until_success(session, "SELECT min(tenant), count(*) FROM orders"), [(0, 200)])
+
+
+def test_random_keys_before_redistribution_lose_updates(start_cluster):
+    """REP-13: intact shards keep their updates after lost rewrites with random keys."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    check_updates_after_random_keys(cluster, redistribution_count=1)
+
+
+@known_bug
+def test_random_keys_before_two_redistributions_lose_updates(start_cluster):
+    """REP-13: the same holds if a further lost rewrite changes the shards again."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    check_updates_after_random_keys(cluster, redistribution_count=2)
 
 
 def test_dropped_table_keeps_former_rows(start_cluster):
@@ -150,15 +160,9 @@ def test_dropped_table_keeps_former_rows(start_cluster):
     check_promise(poll_until(has_freed_space, 20), "expected under 2 MB of table files")
 
 
-def count_rows_with_older_copy(cluster, statement, copy_has_catalog):
-    """Continues with a survivor from before `statement`, which all replicas have had."""
-    session = cluster.open_session()
-    session.run_query(CREATION)
-    session.run_query("SELECT create_distributed_table('orders', 'id')")
+def continue_with_older_copy(cluster, session, statement, survivor, lost_workers):
+    """Continues with a `survivor` from before `statement`, which all replicas have had."""
     assert cluster.wait_for_catch_up()
-    replicas = read_placements(session.connection)[0][1]
-    (other_worker,) = set(cluster.list_nodes("worker")) - set(replicas)
-    survivor = replicas[0] if copy_has_catalog else other_worker
     cluster.kill_nodes(survivor)
     subprocess.run(["cp", "-a", survivor, "copy"], cwd=cluster.directory, check=True)
     cluster.start_node(survivor)
@@ -167,12 +171,23 @@ def count_rows_with_older_copy(cluster, statement, copy_has_catalog):
     # Nothing shows when the source has been dropped. All rows survive before that.
     time.sleep(5)
 
-    cluster.kill_nodes(survivor, *replicas[1:])
+    cluster.kill_nodes(survivor, *lost_workers)
     cluster.wipe_node(survivor)
     subprocess.run(["cp", "-aT", "copy", survivor], cwd=cluster.directory, check=True)
     cluster.start_node(survivor)
-    for name in replicas[1:]:
+    for name in lost_workers:
         cluster.run_admin("abandon", name, "--accept-data-loss")
+
+
+def count_rows_with_older_copy(cluster, statement, copy_has_catalog):
+    session = cluster.open_session()
+    session.run_query(CREATION)
+    session.run_query("SELECT create_distributed_table('orders', 'id')")
+    assert cluster.wait_for_catch_up()
+    replicas = read_placements(session.connection)[0][1]
+    (other_worker,) = set(cluster.list_nodes("worker")) - set(replicas)
+    survivor = replicas[0] if copy_has_catalog else other_worker
+    continue_with_older_copy(cluster, session, statement, survivor, replicas[1:])
     return run_until_success(session, "SELECT count(tenant) FROM orders")[0][0]
 
 
@@ -190,6 +205,64 @@ def test_older_copy_loses_rows_of_redistributed_table(start_cluster):
     cluster = start_cluster(workers=4, shards=16, threads=1)
     statement = "ALTER TABLE orders ALTER id TYPE text"
     check_equal(count_rows_with_older_copy(cluster, statement, copy_has_catalog=False), 200)
+
+
+@pytest.mark.parametrize("replica_count", [2, 3])
+@pytest.mark.parametrize("copy_has_catalog", [False, True])
+@pytest.mark.parametrize("key_clause", ["PRIMARY KEY", ""])
+def test_older_copy_keeps_each_row_that_a_disk_has(
+    start_cluster, replica_count, copy_has_catalog, key_clause
+):
+    """REP-13: a row is lost only if its old shard has dropped it, and its new one is the copy."""
+    cluster = start_cluster(workers=replica_count + 1, replicas=replica_count, shards=16, threads=1)
+    session = cluster.open_session()
+    session.run_query(CREATION.replace("PRIMARY KEY", key_clause))
+    session.run_query("SELECT create_distributed_table('orders', 'id')")
+    assert cluster.wait_for_catch_up()
+    placements = read_placements(session.connection)
+    replicas = placements[0][1]
+    (other_worker,) = set(cluster.list_nodes("worker")) - set(replicas)
+    survivor = replicas[0] if copy_has_catalog else other_worker
+    affected_workers = {survivor, *replicas[1:]}
+    copied_shards = {
+        shard for shard, (_, names) in placements.items() if set(names) == affected_workers
+    }
+    shard_rows = session.run_query(
+        "SELECT tenant, get_shard_id_for_distribution_column('orders', id),"
+        " get_shard_id_for_distribution_column('orders', tenant) FROM orders ORDER BY tenant"
+    )
+    expected_rows = [
+        (tenant,)
+        for tenant, old_shard, new_shard in shard_rows
+        if old_shard in copied_shards or new_shard not in copied_shards
+    ]
+    assert len(expected_rows) < len(shard_rows)
+    statement = "ALTER TABLE orders ALTER id TYPE int USING tenant"
+    continue_with_older_copy(cluster, session, statement, survivor, replicas[1:])
+    rows = run_until_success(session, "SELECT tenant FROM orders ORDER BY 1")
+    # The others remain too if the source has not been dropped yet.
+    check_equal(sorted({*rows, *expected_rows}), rows)
+
+
+def test_single_replica_cannot_be_abandoned(start_cluster):
+    """REP-13: with one replica, only a worker without shards is abandoned, which loses nothing."""
+    cluster = start_cluster(workers=3, replicas=1, shards=6, threads=1)
+    session = cluster.open_session()
+    session.run_query(f"{CREATION}; {DISTRIBUTION}")
+    cluster.run_admin("drain", "worker-3")
+    run_until_success(session, "ALTER TABLE orders ALTER id TYPE uuid USING gen_random_uuid()")
+    run_until_success(session, "ALTER TABLE orders ALTER tenant TYPE text")
+    query = "SELECT id, tenant FROM orders ORDER BY id"
+    expected_rows = run_until_success(session, query)
+    cluster.kill_nodes("worker-2", "worker-3")
+    cluster.run_admin("abandon", "worker-3", "--accept-data-loss")
+    result = cluster.run_admin("abandon", "worker-2", "--accept-data-loss", check=False)
+    check_promise("last replica" in result.stderr, f"expected a refusal; got {result.stderr}")
+    cluster.start_node("worker-2")
+    check_equal(run_until_success(session, query), expected_rows)
+    run_until_success(session, "INSERT INTO orders VALUES (gen_random_uuid(), 'new')")
+    run_until_success(session, "SELECT undistribute_table('orders')")
+    check_equal(run_until_success(session, "SELECT count(*) FROM orders"), [(201,)])
 
 
 def test_rewrite_refuses_row_of_maximum_size(start_cluster):

@@ -573,6 +573,8 @@ std::vector<RewriteCase> list_rewrite_cases() {
   const std::string undistribution = "SELECT undistribute_table('{0}')";
   const std::string widening = "ALTER TABLE {0} ALTER number TYPE numeric";
   const std::string randomization = "ALTER TABLE {0} ALTER id TYPE uuid USING gen_random_uuid()";
+  const std::string conversion = "ALTER TABLE {0} ALTER id TYPE text";
+  const std::string update_by_number = "UPDATE {0} SET tenant = -number";
   const std::string key = "PRIMARY KEY";
   return {
       {"GlobalKey", key, false, {update, distribution}, "tenant"},
@@ -586,6 +588,24 @@ std::vector<RewriteCase> list_rewrite_cases() {
       {"VolatileKey", key, true, {randomization}, "id"},
       {"VolatileWithoutKey", "", true, {randomization, widening}, "id"},
       {"VolatileChain", key, true, {randomization, widening}, "id"},
+      {"VolatileKeyThenConversion", key, true, {randomization, conversion}, "id"},
+      {"VolatileKeyThenChain",
+       key,
+       true,
+       {randomization, widening, conversion, widening + "(9)"},
+       "id"},
+      {"VolatileKeyTwice", key, true, {randomization, randomization}, "id"},
+      {"VolatileKeysInOneTransaction", key, true, {randomization + ";" + conversion}, "id"},
+      {"VolatileKeyThenDistribution",
+       key,
+       false,
+       {randomization, update_by_number, distribution},
+       "tenant"},
+      {"VolatileKeyThenConcurrent",
+       key,
+       false,
+       {randomization, concurrent_distribution, widening},
+       "tenant"},
       {"KeyFromOtherColumn",
        key,
        true,
@@ -668,6 +688,61 @@ INSTANTIATE_TEST_SUITE_P(AbandonmentRepair, LostRewrite,
                            return std::get<0>(info.param).name +
                                   (std::get<1>(info.param) ? "LostInCatalog" : "");
                          });
+
+std::vector<RewriteCase> list_serial_cases() {
+  const std::string serial = "ALTER TABLE {0} ADD code serial";
+  const std::string distribution = "SELECT create_distributed_table('{0}', 'code')";
+  return {
+      {"SerialKey", "", false, {serial + " PRIMARY KEY", distribution}, "code"},
+      {"SerialColumnThenKey",
+       "",
+       false,
+       {serial, "ALTER TABLE {0} ADD PRIMARY KEY (code)", distribution,
+        "ALTER TABLE {0} ALTER number TYPE numeric"},
+       "code"},
+      {"SerialKeyOfDistributedTable",
+       "",
+       true,
+       {serial + " PRIMARY KEY", "ALTER TABLE {0} ALTER id TYPE bigint USING tenant"},
+       "id"},
+  };
+}
+
+// If the catalog lost the new sequence, these rewrites would be undone.
+INSTANTIATE_TEST_SUITE_P(SerialKeys, LostRewrite,
+                         testing::Combine(testing::ValuesIn(list_serial_cases()),
+                                          testing::Values(false)),
+                         [](const auto& info) { return std::get<0>(info.param).name; });
+
+TEST_F(AbandonmentRepair, KeepsEachRowOnceIfNoManifestIdentifiesIt) {
+  const std::string randomization = "ALTER TABLE {0} ALTER id TYPE text USING gen_random_uuid();";
+  const std::string conversion = "ALTER TABLE {0} ALTER id TYPE text USING id || 'x';";
+  const std::vector<std::string> cases{randomization + randomization + randomization,
+                                       randomization + conversion + conversion,
+                                       randomization + "ALTER TABLE {0} DROP CONSTRAINT {0}_pkey;" +
+                                           conversion + "ALTER TABLE {0} ALTER number TYPE numeric",
+                                       "ALTER TABLE {0} ADD code uuid DEFAULT gen_random_uuid();"
+                                       "ALTER TABLE {0} ALTER id TYPE text USING code;" +
+                                           conversion};
+  table_count = static_cast<int>(cases.size());
+  run_for_each_table(
+      "CREATE TABLE {0} (id text PRIMARY KEY, number int);"
+      "SELECT create_distributed_table('{0}', 'id');"
+      "INSERT INTO {0} SELECT id, id FROM generate_series(1, 200) id");
+  stop_lagging_worker();
+  for (int index = 0; index < table_count; ++index)
+    ASSERT_EQ(run_with_retries(fmt::format(fmt::runtime(cases[index]), fmt::format("t{}", index))),
+              "");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(30s);
+  for (int index = 0; index < table_count; ++index) {
+    EXPECT_EQ(run_with_retries(
+                  fmt::format("SELECT count(*) || ' ' || count(DISTINCT number) FROM t{}", index)),
+              "200 200")
+        << cases[index];
+  }
+}
 
 TEST_F(AbandonmentRepair, DetachesTheSequenceOfADroppedColumn) {
   ASSERT_EQ(run_with_retries("CREATE TABLE orders (id int PRIMARY KEY, amount int, number serial);"

@@ -1,6 +1,7 @@
 #include "coordinator/commands/ddl/rewrite_replay.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
@@ -98,6 +99,19 @@ bool reads_unrecorded_state(const RewriteRecord& record, const SessionFunction& 
   // A record has all settings of applications.
   const std::string name(arguments.front().get_string());
   return !absl::StrContains(name, '.') && !record.settings.contains(name);
+}
+
+// Whether `text` contains `word` other than as a part of a longer name.
+bool has_word(std::string_view text, std::string_view word) {
+  const auto is_name_character = [text](size_t offset) {
+    return offset < text.size() && (absl::ascii_isalnum(text[offset]) || text[offset] == '_');
+  };
+  for (size_t offset = text.find(word); offset != std::string_view::npos;
+       offset = text.find(word, offset + 1)) {
+    if ((offset == 0 || !is_name_character(offset - 1)) && !is_name_character(offset + word.size()))
+      return true;
+  }
+  return false;
 }
 
 class EmptyStream final : public ShardStream {
@@ -209,10 +223,12 @@ Task<> RewriteReplay::find_steps() {
   for (const RewriteRecord* record = find_record(&RewriteRecord::target, table_.id);
        record != nullptr && !missing_ids.empty();
        record = find_record(&RewriteRecord::target, record->source.id)) {
-    const std::vector<ShardId> shard_ids =
-        record->changes_shards() ? list_relation_shards(record->source, shard_count) : missing_ids;
+    const std::vector<ShardId> all_ids = list_relation_shards(record->source, shard_count);
+    const std::vector<ShardId> shard_ids = record->changes_shards() ? all_ids : missing_ids;
     Step step{.record = record, .target_shard_ids = std::move(missing_ids)};
-    missing_ids = co_await list_shards_without_relation(loop, record->source.id, shard_ids);
+    step.stored_source_shard_ids = subtract_shards(
+        all_ids, co_await list_shards_without_relation(loop, record->source.id, all_ids));
+    missing_ids = subtract_shards(shard_ids, step.stored_source_shard_ids);
     step.source_shard_ids = subtract_shards(shard_ids, missing_ids);
     step.missing_source_shard_ids = missing_ids;
     for (const ShardId& shard_id : step.source_shard_ids) {
@@ -230,27 +246,37 @@ Task<> RewriteReplay::find_steps() {
 }
 
 Task<> RewriteReplay::skip_used_values(uint32_t column_index) {
-  const ColumnDescriptor& column = table_.columns[column_index];
-  if (column.is_dropped || !is_integer_type(column.type.id)) co_return;
+  if (table_.columns[column_index].is_dropped) co_return;
+  std::vector<RelationDescriptor> relations{strip_table(table_)};
+  for (const Step& step : steps_) {
+    for (const ShardId shard_id : step.stored_source_shard_ids)
+      relations.push_back(select_relation_shard(step.record->source, shard_id));
+  }
+  std::erase_if(relations, [&](const RelationDescriptor& relation) {
+    return column_index >= relation.columns.size() ||
+           !is_integer_type(relation.columns[column_index].type.id);
+  });
   for (const DescriptorPtr& sequence :
        co_await lock_owned_sequences(session_, table_, column_index)) {
     const SequenceDefinition& definition = get_sequence(*sequence);
     const bool is_ascending = definition.increment > 0;
-    const auto table = std::make_shared<RelationDescriptor>(table_);
-    table->indexes.clear();
-    std::vector<DescriptorPtr> tables{table};
-    std::string text = fmt::format("SELECT {0}({1}) FROM {2} WHERE {1} BETWEEN {3} AND {4}",
-                                   is_ascending ? "max" : "min", format_name(column.name),
-                                   format_qualified_name(table_.get_qualified_name()),
-                                   definition.min_value, definition.max_value);
-    const auto plan = co_await plan_definition_query(session_, std::move(text), std::move(tables));
-    const Value limit = (co_await session_.transaction.run_plan(plan)).value()[0];
-    if (limit.is_null()) continue;
-    const SequenceArgument argument{.oid = sequence->oid};
-    const int64_t last_value =
-        (co_await read_sequence_position(session_, argument, /*follows_name=*/false)).last_value;
-    if (is_ascending ? limit.get_integer() >= last_value : limit.get_integer() <= last_value)
-      co_await set_sequence_value(session_, argument, limit.get_integer(), /*is_called=*/true);
+    for (const RelationDescriptor& relation : relations) {
+      std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(relation)};
+      std::string text = fmt::format("SELECT {0}({1}) FROM {2} WHERE {1} BETWEEN {3} AND {4}",
+                                     is_ascending ? "max" : "min",
+                                     format_name(relation.columns[column_index].name),
+                                     format_qualified_name(relation.get_qualified_name()),
+                                     definition.min_value, definition.max_value);
+      const auto plan =
+          co_await plan_definition_query(session_, std::move(text), std::move(tables));
+      const Value limit = (co_await session_.transaction.run_plan(plan)).value()[0];
+      if (limit.is_null()) continue;
+      const SequenceArgument argument{.oid = sequence->oid};
+      const int64_t last_value =
+          (co_await read_sequence_position(session_, argument, /*follows_name=*/false)).last_value;
+      if (is_ascending ? limit.get_integer() >= last_value : limit.get_integer() <= last_value)
+        co_await set_sequence_value(session_, argument, limit.get_integer(), /*is_called=*/true);
+    }
   }
 }
 
@@ -262,6 +288,7 @@ Task<> RewriteReplay::prepare_conversions(const RewriteRecord& record) {
     session_.transaction.set_transaction_timestamp(*timestamp);
     session_.transaction.set_statement_timestamp(*timestamp);
   }
+  const std::set<uint32_t> unstable_inputs = unstable_columns_;
   for (size_t index = record.source.columns.size(); index < record.target.columns.size(); ++index) {
     unstable_columns_.insert(index);
     co_await skip_used_values(index);
@@ -273,7 +300,13 @@ Task<> RewriteReplay::prepare_conversions(const RewriteRecord& record) {
     }
     const Volatility volatility =
         co_await find_conversion_volatility(session_, record.source, text);
-    if (volatility == Volatility::kVolatile) unstable_columns_.insert(index);
+    const auto is_input = [&](uint32_t input) {
+      return input < record.source.columns.size() &&
+             has_word(text, format_name(record.source.columns[input].name));
+    };
+    if (volatility == Volatility::kVolatile || std::ranges::any_of(unstable_inputs, is_input))
+      unstable_columns_.insert(index);
+    if (volatility == Volatility::kVolatile) co_await skip_used_values(index);
   }
 }
 
@@ -288,6 +321,11 @@ std::vector<ShardId> RewriteReplay::list_uncertain_shards(const Step& step) cons
   if (&step != &steps_.front())
     std::ranges::copy(step.missing_source_shard_ids, std::back_inserter(shard_ids));
   return shard_ids;
+}
+
+bool RewriteReplay::has_unstable_key(const RelationDescriptor& relation) const {
+  return std::ranges::any_of(relation.primary_key,
+                             [this](uint32_t index) { return unstable_columns_.contains(index); });
 }
 
 bool RewriteReplay::keeps_primary_key(const RewriteRecord& record) const {
@@ -351,9 +389,11 @@ Task<std::vector<std::string>> RewriteReplay::list_failing_keys(const Step& step
   co_return keys;
 }
 
-Task<> RewriteReplay::run_copy(const RewriteRecord& record, RelationDescriptor source,
+Task<> RewriteReplay::run_copy(const Step& step, RelationDescriptor source,
                                RelationDescriptor target, RowCopyOptions options,
                                ShardDispatcher& dispatcher) {
+  const RewriteRecord& record = *step.record;
+  if (&step == chain_.first_step) options.manifests.push_back(chain_.manifest);
   options.omitted_keys = failing_keys_;
   options.keeps_row_keys = record.keeps_row_keys();
   options.qualifies_row_keys = record.has_ambiguous_keys();
@@ -363,15 +403,68 @@ Task<> RewriteReplay::run_copy(const RewriteRecord& record, RelationDescriptor s
   co_await count_affected_rows(session_.transaction.start_execution(plan, {}, dispatcher));
 }
 
+Task<std::optional<std::vector<ShardId>>> RewriteReplay::find_missing_manifest_shards(
+    const Step& step, const RelationDescriptor& manifest) {
+  std::vector<ShardId> missing_ids = co_await list_shards_without_relation(
+      session_.loop, manifest.id,
+      list_relation_shards(manifest, session_.loop.cluster_view.get_shard_count()));
+  // It lacks the rows that an earlier repair has copied.
+  if (!std::ranges::includes(step.target_shard_ids, missing_ids)) co_return std::nullopt;
+  co_return missing_ids;
+}
+
+Task<> RewriteReplay::start_chain(const Step& step) {
+  const RewriteRecord& record = *step.record;
+  if (!has_original_keys_ || !has_unstable_key(record.target)) co_return;
+  const auto last_step = std::find_if(steps_.rbegin(), steps_.rend(), [](const Step& other) {
+    return other.record->changes_shards();
+  });
+  if (last_step == steps_.rend() || last_step->record->chain_start_id != record.target.id)
+    co_return;
+  if (record.changes_shards()) {
+    const RelationDescriptor own_manifest = describe_manifest(record);
+    if (!co_await find_missing_manifest_shards(step, own_manifest)) co_return;
+  }
+  const auto manifest =
+      std::make_shared<RelationDescriptor>(describe_chained_manifest(*last_step->record));
+  std::optional<std::vector<ShardId>> missing_ids =
+      co_await find_missing_manifest_shards(*last_step, *manifest);
+  if (!missing_ids) co_return;
+  chain_ = {&step, &*last_step, manifest, std::move(*missing_ids)};
+  co_await change_on_shards(session_, {manifest->id, 0, manifest->version},
+                            chain_.missing_shard_ids);
+}
+
+Task<> RewriteReplay::finish_chain(const Step& step, RelationDescriptor target) {
+  const RelationDescriptor& source = step.record->source;
+  const std::vector<ShardId>& new_key_shard_ids = chain_.first_step->target_shard_ids;
+  ShardDispatcher& transaction = session_.transaction.get_distributed_transaction();
+  // The other shards' rows have their original keys. Without a manifest, those determine the shard.
+  if (!co_await try_copy_by_manifest(step, target)) {
+    InsertFilter filter(transaction, target.id, step.target_shard_ids);
+    for (const ShardId shard_id : list_input_shards(step)) {
+      if (std::ranges::binary_search(new_key_shard_ids, shard_id)) continue;
+      co_await run_copy(step, select_relation_shard(source, shard_id), target, {}, filter);
+    }
+  }
+  // The next step reads only the shards that lack this target.
+  if (&step != &steps_.back()) target.placement = {.shard_id = step.target_shard_ids.front()};
+  for (const ShardId shard_id : new_key_shard_ids)
+    co_await run_copy(step, select_relation_shard(source, shard_id), target, {}, transaction);
+  has_displaced_rows_ = true;
+  co_await change_on_shards(session_, {chain_.manifest->id, chain_.manifest->version, 0},
+                            chain_.missing_shard_ids);
+}
+
 Task<bool> RewriteReplay::try_copy_by_manifest(const Step& step, RelationDescriptor target) {
   const RewriteRecord& record = *step.record;
-  if (record.manifest_id == 0 || !has_original_keys_) co_return false;
+  const bool ends_chain = &step == chain_.last_step;
+  if (record.manifest_id == 0 || !record.changes_shards() || (!has_original_keys_ && !ends_chain))
+    co_return false;
   const auto manifest = std::make_shared<RelationDescriptor>(describe_manifest(record));
-  const std::vector<ShardId> missing_ids = co_await list_shards_without_relation(
-      session_.loop, manifest->id,
-      list_relation_shards(*manifest, session_.loop.cluster_view.get_shard_count()));
-  // It lacks the rows that an earlier repair has copied.
-  if (!std::ranges::includes(step.target_shard_ids, missing_ids)) co_return false;
+  const std::optional<std::vector<ShardId>> missing_ids =
+      co_await find_missing_manifest_shards(step, *manifest);
+  if (!missing_ids) co_return false;
 
   // One statement reads both relations on all of their shards.
   RelationDescriptor source = strip_table(record.source);
@@ -380,17 +473,33 @@ Task<bool> RewriteReplay::try_copy_by_manifest(const Step& step, RelationDescrip
   if (&step == &steps_.front())
     co_await change_on_shards(session_, {source.id, 0, source.version},
                               step.missing_source_shard_ids);
-  co_await change_on_shards(session_, {manifest->id, 0, manifest->version}, missing_ids);
+  co_await change_on_shards(session_, {manifest->id, 0, manifest->version}, *missing_ids);
   const bool is_last = &step == &steps_.back();
   // The next step reads only the shards that lack this target.
   if (!is_last) target.placement = {.shard_id = step.target_shard_ids.front()};
   RowCopyOptions options{.skips_existing_keys = is_last && keeps_primary_key(record),
-                         .manifest = manifest};
-  co_await run_copy(record, std::move(source), std::move(target), std::move(options),
+                         .manifests = {manifest}};
+  if (ends_chain) options.omitted_shard_ids = chain_.first_step->target_shard_ids;
+  co_await run_copy(step, std::move(source), std::move(target), std::move(options),
                     session_.transaction.get_distributed_transaction());
-  co_await change_on_shards(session_, {manifest->id, manifest->version, 0}, missing_ids);
+  co_await change_on_shards(session_, {manifest->id, manifest->version, 0}, *missing_ids);
   has_displaced_rows_ = true;
   co_return true;
+}
+
+Task<> RewriteReplay::copy_all_rows(const Step& step, RelationDescriptor target) {
+  const RelationDescriptor& source = step.record->source;
+  if (&step != restarted_step_)
+    co_await save_unconverted_rows(session_, table_, source, step.source_shard_ids);
+  if (&step == &steps_.back()) {
+    co_await set_rows_aside();
+  } else {
+    target.placement = {.shard_id = step.target_shard_ids.front()};
+  }
+  for (const ShardId shard_id : list_input_shards(step)) {
+    co_await run_copy(step, select_relation_shard(source, shard_id), target, {},
+                      session_.transaction.get_distributed_transaction());
+  }
 }
 
 Task<> RewriteReplay::copy_by_shard(const Step& step, RelationDescriptor target) {
@@ -399,13 +508,12 @@ Task<> RewriteReplay::copy_by_shard(const Step& step, RelationDescriptor target)
   // The shard to which a row belongs normally shows whether the target has it. Otherwise its
   // primary key does. Without either, the target starts again, or the rows are saved as well.
   const std::vector<ShardId> uncertain_ids = list_uncertain_shards(step);
-  const bool is_uncertain = !uncertain_ids.empty() && is_last;
-  const bool compares_keys = is_uncertain && keeps_primary_key(record);
-  const bool starts_again = is_uncertain && !compares_keys &&
-                            unstable_columns_.contains(target.placement.distribution_column);
-  if (starts_again) {
-    co_await set_rows_aside();
-  } else if (!compares_keys) {
+  const bool compares_keys = !uncertain_ids.empty() && is_last && keeps_primary_key(record);
+  if (!uncertain_ids.empty() && !compares_keys) {
+    if (unstable_columns_.contains(target.placement.distribution_column)) {
+      restarted_step_ = &step;
+      co_return co_await copy_all_rows(step, std::move(target));
+    }
     co_await save_unconverted_rows(session_, table_, record.source, uncertain_ids);
   }
   const bool copies_displaced_rows = has_displaced_rows_ && !record.changes_shards();
@@ -417,14 +525,16 @@ Task<> RewriteReplay::copy_by_shard(const Step& step, RelationDescriptor target)
     const bool skips_existing_keys =
         copies_displaced_rows ? is_last && keeps_primary_key(record)
                               : compares_keys && std::ranges::count(uncertain_ids, shard_id) > 0;
-    const bool is_filtered = !starts_again && !skips_existing_keys && !copies_displaced_rows;
+    const bool is_filtered = !skips_existing_keys && !copies_displaced_rows;
     RowCopyOptions options{.skips_existing_keys = skips_existing_keys};
-    co_await run_copy(record, select_relation_shard(record.source, shard_id), target,
+    co_await run_copy(step, select_relation_shard(record.source, shard_id), target,
                       std::move(options), is_filtered ? filter : transaction);
   }
 }
 
 std::vector<ShardId> RewriteReplay::list_input_shards(const Step& step) const {
+  if (restarted_step_ != nullptr && &step > restarted_step_)
+    return {std::prev(&step)->target_shard_ids.front()};
   std::vector<ShardId> shard_ids = step.source_shard_ids;
   if (&step != &steps_.front())
     std::ranges::copy(step.missing_source_shard_ids, std::back_inserter(shard_ids));
@@ -462,7 +572,14 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations,
     const std::vector<ShardId> shard_ids = list_input_shards(step);
     co_await save_unconverted_rows(session_, table_, record.source, shard_ids, failing_keys_);
   }
-  if (!co_await try_copy_by_manifest(step, target)) co_await copy_by_shard(step, target);
+  if (restarted_step_ == nullptr) co_await start_chain(step);
+  if (restarted_step_ != nullptr) {
+    co_await copy_all_rows(step, target);
+  } else if (&step == chain_.last_step) {
+    co_await finish_chain(step, target);
+  } else if (!co_await try_copy_by_manifest(step, target)) {
+    co_await copy_by_shard(step, target);
+  }
   // No record has the state of the session, or of the relations that a function has locked.
   const bool can_read_tables =
       record.new_values.empty() ? has_routine(record, "sv") : !record.entries.empty();
@@ -473,12 +590,9 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations,
     const std::vector<ShardId> shard_ids = list_input_shards(step);
     co_await save_unconverted_rows(session_, table_, record.source, shard_ids);
   }
-  has_original_keys_ = target.primary_key.empty()
-                           ? has_original_keys_ && record.keeps_row_keys() &&
-                                 record.transaction_timestamp.has_value()
-                           : std::ranges::none_of(target.primary_key, [this](uint32_t index) {
-                               return unstable_columns_.contains(index);
-                             });
+  has_original_keys_ = target.primary_key.empty() ? has_original_keys_ && record.keeps_row_keys() &&
+                                                        record.transaction_timestamp.has_value()
+                                                  : !has_unstable_key(target);
   for (const auto& [id, version] : list_index_storage(target))
     co_await change_table_storage(session_, target, {id, version, 0});
 }

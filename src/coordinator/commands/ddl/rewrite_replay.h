@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -61,6 +62,18 @@ class RewriteReplay {
     std::vector<ShardId> missing_source_shard_ids;
     // Those of the former that have lost the commit, and so can have lost updates before it.
     std::vector<ShardId> stale_source_shard_ids{};
+    // All shards on which the source exists.
+    std::vector<ShardId> stored_source_shard_ids{};
+  };
+  // The first step omits the rows that the chained manifest of the last one lists. So the rows with
+  // new keys, which stay on the first step's target shards, are on no shard that has the last
+  // target.
+  struct Chain {
+    const Step* first_step = nullptr;
+    const Step* last_step = nullptr;
+    DescriptorPtr manifest;
+    // The first step creates it there, without rows.
+    std::vector<ShardId> missing_shard_ids;
   };
   struct LaterRelation {
     const RelationDescriptor* relation = nullptr;
@@ -71,8 +84,8 @@ class RewriteReplay {
   // Returns null if no record has the relation `id` on that side.
   [[nodiscard]] const RewriteRecord* find_record(RelationDescriptor RewriteRecord::* side,
                                                  RelationId id) const;
-  // Moves the sequences of an added column past the values that get_table has, because those can
-  // have been drawn in lost commits.
+  // Moves the sequences of a column past the values that get_table and the sources have, because
+  // those can have been drawn in lost commits.
   Task<> skip_used_values(uint32_t column_index);
   // Restores the settings, types and routines of `record`. Adds the columns to which its replay can
   // give other values than the rewrite did to `unstable_columns_`.
@@ -80,6 +93,7 @@ class RewriteReplay {
   // Returns the source shards of `step` whose rows the rewrite can have sent to other shards than
   // its replay does.
   [[nodiscard]] std::vector<ShardId> list_uncertain_shards(const Step& step) const;
+  [[nodiscard]] bool has_unstable_key(const RelationDescriptor& relation) const;
   // Whether the primary key of a row is the same in the source and in the target of `record`.
   [[nodiscard]] bool keeps_primary_key(const RewriteRecord& record) const;
   // Calls save_unconverted_rows for the rows that get_table has, and deletes them.
@@ -88,10 +102,22 @@ class RewriteReplay {
   [[nodiscard]] std::vector<ShardId> list_input_shards(const Step& step) const;
   // Returns the keys of the rows of the source that cannot be converted for `target`.
   Task<std::vector<std::string>> list_failing_keys(const Step& step, RelationDescriptor target);
-  Task<> run_copy(const RewriteRecord& record, RelationDescriptor source, RelationDescriptor target,
+  Task<> run_copy(const Step& step, RelationDescriptor source, RelationDescriptor target,
                   RowCopyOptions options, ShardDispatcher& dispatcher);
+  // Returns the shards that lack `manifest`, which belongs to `step`, or nothing if it cannot tell
+  // which rows the other shards have.
+  Task<std::optional<std::vector<ShardId>>> find_missing_manifest_shards(
+      const Step& step, const RelationDescriptor& manifest);
+  // If `step` gives its rows other keys than the rewrite did, and the last redistribution has a
+  // usable chained manifest for them, sets `chain_`.
+  Task<> start_chain(const Step& step);
+  // Copies the rows of that redistribution.
+  Task<> finish_chain(const Step& step, RelationDescriptor target);
   // Copies the rows that the manifest lacks. Returns false if `step` has no usable manifest.
   Task<bool> try_copy_by_manifest(const Step& step, RelationDescriptor target);
+  // Copies each row of list_input_shards. The rows that the targets have from the rewrite are saved
+  // instead.
+  Task<> copy_all_rows(const Step& step, RelationDescriptor target);
   // Copies the rows that belong to the shards which lack `target`.
   Task<> copy_by_shard(const Step& step, RelationDescriptor target);
   Task<> run_step(const Step& step, const Violations& violations, bool saves_failing_rows);
@@ -103,6 +129,10 @@ class RewriteReplay {
   std::vector<Step> steps_;
   std::vector<LaterRelation> later_relations_;
   std::set<uint32_t> unstable_columns_;
+  Chain chain_;
+  // Null, or the first step that cannot tell which rows its target has. It and all later ones call
+  // copy_all_rows.
+  const Step* restarted_step_ = nullptr;
   // The result of list_failing_keys for the running step.
   std::vector<std::string> failing_keys_;
   bool has_complete_source_ = false;
