@@ -69,16 +69,16 @@ The first form of `LockProbe.AbortsTheBatchOfABlockedIndexBuild` failed for 7 of
 ## Mutations that their tests no longer detected
 
 CI runs four mutations, so a change of timing or a second protection can hide the others unnoticed. A development build ran the 274 that edit no header:
-258 were detected, 15 were not, and one did not compile. Fourteen of those 16 are detected again:
+258 were detected, 15 were not, and one did not compile. Fifteen of those 16 are detected again:
 
 - Five have a new scenario or case, and two name another existing test.
 - Four of clean stops and restarts also remove the record of a missing log. Their scenarios pass with either protection.
 - Two scenarios no longer reached their situation. `CommitAtExpiry` took a sample of the retention clock for the expiry, and restart proofs had removed the forced takeover from `CoordinatorThatMissesAnAbandonmentReplacesItsBlock`.
 - `sequence_lock_has_no_token` compiles again.
+- The test of `multi_shard_read_ignores_versions` sends a stale request itself, because a coordinator learns of DDL before it would.
 
 | Still not detected | What was tried |
 |---|---|
-| `multi_shard_read_ignores_versions` | The reader's coordinator learns of DDL before it sends the request. A request that is delayed past `DROP INDEX CONCURRENTLY` reaches the check, and still has the right result |
 | `update_skips_an_undecided_insert` | Also a row that was inserted and then updated. An insertion is not released early, so the branch probably needs a restored vote |
 
 After the [confirmation rounds](confirmation-rounds.md), a development build of b9ee0d11 ran 48 mutations that edit no header: those of leases, ceilings and commit waits,

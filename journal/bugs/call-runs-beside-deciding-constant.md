@@ -22,4 +22,4 @@ Before that step, and before NULL was followed through `NULLIF` and inlined `STR
 **Cost:** A recurring simple query with a volatile session call and a condition on literals alone is planned each time.
 
 **Tests:** `test_deciding_constant_removes_call`. `test_stable_operand_removes_write` and `test_folding_precedes_column_checks` guard against the first attempt's regressions.
-`test_indirect_constant_keeps_call` has the later steps.
+`test_indirect_constant_keeps_call` has the later steps, and `ConstantOperands.*` counts the evaluations of a failing constant.

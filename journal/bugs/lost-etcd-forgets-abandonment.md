@@ -10,4 +10,4 @@
 
 **Cost:** one record for each name that was ever abandoned.
 
-**Tests:** `RestoredMetadata.KeepsTheAbandonmentVersionOfARemovedWorker`. The 100 removals have no test.
+**Tests:** `RestoredMetadata.KeepsTheAbandonmentVersionOfARemovedWorker` and `ControllerTest.KeepsTheRecordOfAnAbandonedWorkerAfterManyRemovals`.

@@ -10,4 +10,5 @@
 
 **Cost:** That function ran [twice for each row](immutable-conversion-runs-twice.md). Any other for the distribution column still needs the third copy.
 
-**Tests:** The run's scripts. The cases `DroppedFunctions` and `KeyFromImmutableFunction` of `LostRewrite` check the results; no test measures the time or space.
+**Tests:** The run's scripts. The cases `DroppedFunctions` and `KeyFromImmutableFunction` of `LostRewrite` check the results.
+`RewriteCost.*` measures the written bytes. The cached plans have no test, because only the CPU time shows them.

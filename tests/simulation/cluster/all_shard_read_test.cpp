@@ -198,6 +198,38 @@ TEST_F(AllShardRead, StalePlanIsRejectedAlthoughNoShardHasTheKey) {
   EXPECT_EQ(run_reader(query), "error 42703");
 }
 
+// A coordinator usually learns of DDL before it sends a request, so the test sends a copy itself.
+TEST_F(AllShardRead, StalePlanIsRejectedByTheWorker) {
+  const auto request = std::make_shared<std::optional<proto::ExecuteRequest>>();
+  cluster_.tap.add_listener([request, primary = home_.primary](const TappedFrame& frame) {
+    auto sent = frame.parse_request<proto::ExecuteRequest>();
+    if (!*request && sent && &frame.target == primary && sent->shard_ids_size() > 1)
+      *request = std::move(sent);
+  });
+  ASSERT_EQ(run_reader(make_lookup(-1)), "0");
+  ASSERT_TRUE(request->has_value());
+  proto::ExecuteRequest copy = request->value_or(proto::ExecuteRequest());
+  copy.clear_lock_tokens();
+  SimulatedProcess& process = cluster_.simulator.add_process("reader");
+  RpcServer& server = process.own_object(create_rpc_server(process, "", "tessera"));
+  const auto list_sqlstates = [&] {
+    std::vector<SqlState> sqlstates;
+    for (uint32_t index = 0; index < home_.primary->get_loop_count(); ++index) {
+      RpcPeer& worker = server.get_node(0).get_peer(home_.primary->get_name() + ":1", index);
+      const auto result = cluster_.simulator.run_task(
+          process.get_loop(0), worker.call_method<proto::ExecuteResponse>(copy));
+      // The shards of the request are on one of the loops.
+      if (result.error && result.error->sqlstate != SqlState::kNotPrimary)
+        sqlstates.push_back(result.error->sqlstate);
+    }
+    return sqlstates;
+  };
+  ASSERT_EQ(list_sqlstates(), std::vector<SqlState>());
+  ASSERT_EQ(run_writer("ALTER TABLE accounts DROP COLUMN note"), "");
+  cluster_.simulator.run_for(100ms);
+  EXPECT_EQ(list_sqlstates(), std::vector{SqlState::kStalePlan});
+}
+
 TEST_F(AllShardRead, SerializableLookupConflictsWithAWriteToAShardWithoutTheKey) {
   const std::string begin = "BEGIN ISOLATION LEVEL SERIALIZABLE;";
   ASSERT_EQ(run_reader(begin + make_lookup(1)), "0");

@@ -357,6 +357,33 @@ TEST_F(ControllerTest, RemovedCoordinatorExitsWithoutAController) {
   EXPECT_THAT(cluster_.coordinator->process->get_termination_reason(), HasSubstr("removed"));
 }
 
+// Coordinators derive the last abandonment from the node records.
+TEST_F(ControllerTest, KeepsTheRecordOfAnAbandonedWorkerAfterManyRemovals) {
+  const auto run_request = [&](proto::AdminRequest::Kind kind, const TestNode& node) {
+    return cluster_.wait_for_outcome(cluster_.start_request(kind, node.name));
+  };
+  cluster_.allows_moves = true;
+  worker_.process->crash_process();
+  simulator_.run_for(5s);
+  ASSERT_EQ(run_request(proto::AdminRequest::ABANDON_WORKER, worker_), "");
+  ASSERT_EQ(run_request(proto::AdminRequest::DRAIN_WORKER, worker_), "");
+  ASSERT_EQ(run_request(proto::AdminRequest::REMOVE_NODE, worker_), "");
+  const uint64_t abandonment_version =
+      cluster_.coordinator->client->get_view(0).get_map().abandonment_version;
+  ASSERT_GT(abandonment_version, 0);
+  for (int index = 0; index < 101; ++index) {
+    const TestNode& node =
+        cluster_.add_node(fmt::format("removed-{}", index), NodeRole::kCoordinator);
+    simulator_.run_for(300ms);
+    node.process->crash_process();
+    simulator_.run_for(3s);
+    ASSERT_EQ(run_request(proto::AdminRequest::REMOVE_NODE, node), "");
+  }
+  const TestNode& node = cluster_.add_node("new-coordinator", NodeRole::kCoordinator);
+  simulator_.run_for(2s);
+  EXPECT_EQ(node.client->get_view(0).get_map().abandonment_version, abandonment_version);
+}
+
 TEST_F(ControllerTest, RestoredMetadataDoesNotReviveAReplacedWorker) {
   const MetadataRecords backup = cluster_.metadata.get_records();
   worker_.process->pause_process();
