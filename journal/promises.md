@@ -468,6 +468,6 @@ Leaks and security:
 | E34, E35, E37, E39, E41 | Attempts of a statement, notices, backups of earlier releases, restart proofs, freed memory | Both pages state what the code does |
 | E42 | Results that depend on the distribution | E10 and E11 are fixed, and the guide names the order of rows |
 | E44 | NULL, `in progress` or 40001 instead of a final verdict | Safety requires these after an abandonment, past the retention period, for a live transaction and while the shard is unavailable. `tessera_resolve_xact` forces a verdict |
-| E45 | A move can give 08007 or end a session that holds an advisory lock | **Open in part.** The lock [moves with its shard](bugs/move-ends-session-with-advisory-lock.md), unless other transactions prevent every drain for 30 s. Neither result drops a write silently, but neither is a plain retryable error |
+| E45 | A move can give 08007 or end a session that holds an advisory lock | **Open in part.** The lock [moves with its shard](bugs/move-ends-session-with-advisory-lock.md), also if the move [aborts other transactions](bugs/aborting-move-ends-session-with-advisory-lock.md), but not after a late appointment or 60 s without a drain. Neither result drops a write silently, but neither is a plain retryable error |
 | E46 | An `UPDATE` uses an undecided row, and a shard serves without one worker | No client sees a value of an undecided row, and a majority can commit safely |
 | E47 | 9 TB is a calculation | **Open.** The largest measured data is 36 GB. [fleet-time](fleet-time.md) has current figures for 102 workers |

@@ -8,6 +8,6 @@
 
 **Fix:** Every transfer of a shard with a session-level lock migrates its open transactions, once its drain timeout has reached 400 ms.
 
-**Cost:** Such a move takes 2 s. If transactions that cannot migrate prevent every drain for 30 s, the session still ends.
+**Cost:** Such a move takes 2 s. A move that aborts other transactions got [a later fix](aborting-move-ends-session-with-advisory-lock.md).
 
 **Tests:** `test_move_ends_session_with_advisory_lock`.

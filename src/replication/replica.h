@@ -114,7 +114,8 @@ class ShardStateMachine {
   virtual void try_migrate_transactions() {}
   // True if stop_primary would fail no transaction.
   virtual bool is_drained() { return true; }
-  virtual void abort_unprepared_transactions() {}
+  // With `keeps_session_locks`, the holders of those stay for try_migrate_transactions.
+  virtual void abort_unprepared_transactions(bool /*keeps_session_locks*/) {}
   // Precedes the deletion of the shard's rows. Afterwards nothing reads them from the store.
   virtual Task<> detach_readers() { co_return; }
 };

@@ -25,6 +25,8 @@ constexpr Duration kAbortTimeout = 30s;
 constexpr Duration kAbortingDrainTimeout = 400ms;
 // After that time, the delay between the long attempts of a failback grows to this.
 constexpr Duration kMaxFailbackRetryDelay = 60s;
+// Until then, an aborting attempt migrates the session-level locks. They can be too many for that.
+constexpr Duration kSessionLockAbortTimeout = 2 * kAbortTimeout;
 // A migration interrupts lock waits, so the frequent attempts with a shorter timeout start none.
 constexpr Duration kMinMigratingDrainTimeout = 400ms;
 // The longest attempt. An appointment after it still succeeds, but fails the open transactions.
@@ -43,6 +45,7 @@ void ShardCutover::try_start(TimePoint now) {
   if (!first_try_time_) first_try_time_ = now;
   const Duration elapsed = now - *first_try_time_;
   must_abort_ = elapsed >= kAbortTimeout && !is_failback_;
+  must_abort_session_locks_ = must_abort_ && elapsed >= kSessionLockAbortTimeout;
   drain_timeout_ = choose_drain_timeout(now, elapsed);
   const bool is_promising = check_open_transactions(now);
   if (now < next_attempt_time_ || (!is_promising && !must_abort_)) return;
@@ -62,7 +65,7 @@ Duration ShardCutover::choose_drain_timeout(TimePoint now, Duration elapsed) con
 }
 
 bool ShardCutover::allows_migration() const {
-  return drain_timeout_ >= kMinMigratingDrainTimeout && !must_abort_ &&
+  return drain_timeout_ >= kMinMigratingDrainTimeout && !must_abort_session_locks_ &&
          (is_failback_ || replica_.get_state_machine().has_session_locks());
 }
 
@@ -97,7 +100,7 @@ void ShardCutover::poll_attempt() {
         return handle_drain_timeout(now);
       }
       state_machine.refuse_older_transactions();
-      state_machine.abort_unprepared_transactions();
+      state_machine.abort_unprepared_transactions(/*keeps_session_locks=*/allows_migration());
     }
   } else if (pause >= max_pause) {
     spdlog::warn("shard {} resumes writes: no new primary was appointed within {} ms",

@@ -63,6 +63,7 @@ class ShardCutover {
   TimePoint attempt_start_time_;
   Duration drain_timeout_{};
   bool must_abort_ = false;
+  bool must_abort_session_locks_ = false;
   Duration appointment_retry_delay_{};
   TimerId timer_id_ = 0;
 };

@@ -64,7 +64,9 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   void refuse_older_transactions() override { primary_->refuse_older_transactions(); }
   void try_migrate_transactions() override { primary_->get_migration().try_log_transactions(); }
   bool is_drained() override { return primary_->is_drained(); }
-  void abort_unprepared_transactions() override { primary_->abort_unprepared_transactions(); }
+  void abort_unprepared_transactions(bool keeps_session_locks) override {
+    primary_->abort_unprepared_transactions(keeps_session_locks);
+  }
 
   Task<> detach_readers() override {
     ShardEnvironment& environment = shards_.environment_;

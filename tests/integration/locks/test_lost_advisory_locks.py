@@ -7,7 +7,7 @@ import pytest
 from harness.concurrency import wait_until
 from harness.placements import read_placements
 from harness.promises import check_equal, check_promise, known_bug
-from harness.statements import run_statement, send_statement
+from harness.statements import run_statement, send_statement, try_statement
 
 TRY_LOCK = "SELECT pg_try_advisory_lock(1)"
 
@@ -56,3 +56,19 @@ def test_move_ends_session_with_advisory_lock(start_cluster):
     check_equal(run_statement(other, TRY_LOCK), [(False,)])
     check_equal(run_statement(holder, "SELECT pg_advisory_unlock(1)"), [(True,)])
     check_equal(run_statement(other, TRY_LOCK), [(True,)])
+
+
+@pytest.mark.exclusive
+def test_aborting_move_ends_session_with_advisory_lock(start_cluster):
+    """E45: a move that aborts a large transaction after 30 s keeps a session-level lock."""
+    cluster = start_cluster(shards=1, workers=4)
+    holder, writer, other = (cluster.open_connection() for _ in range(3))
+    holder.execute("SELECT pg_advisory_lock(1)")
+    writer.execute("CREATE TABLE events (id int PRIMARY KEY)")
+    writer.execute("BEGIN; INSERT INTO events SELECT generate_series(1, 50000)")
+    replicas = read_placements(other)[0][1]
+    (target,) = {f"worker-{number}" for number in range(1, 5)} - set(replicas)
+    other.execute(f"SELECT tessera_move_shard(0, '{target}')")
+    check_equal(try_statement(writer, "COMMIT"), "40001")
+    check_equal(run_statement(other, TRY_LOCK), [(False,)])
+    check_equal(run_statement(holder, "SELECT pg_advisory_unlock(1)"), [(True,)])

@@ -148,9 +148,13 @@ def test_overlapping_long_transactions_prevent_failback(start_cluster):
     )
 
 
-@known_bug
 @pytest.mark.exclusive
-def test_row_lock_wait_prevents_failback(start_cluster):
+@pytest.mark.parametrize(
+    "earlier_statement",
+    ["SELECT 1", pytest.param("INSERT INTO events VALUES (0)", marks=known_bug)],
+    ids=["first_write", "later_write"],
+)
+def test_row_lock_wait_prevents_failback(start_cluster, earlier_statement):
     """REP-5: a primary returns while a transaction waits for a row lock of an idle one."""
     cluster = start_cluster(shards=1, workers=3, memory_mib=256)
     connection, holder, waiter = (cluster.open_connection() for _ in range(3))
@@ -159,7 +163,8 @@ def test_row_lock_wait_prevents_failback(start_cluster):
     cluster.kill_nodes(primary)
     assert poll_until(lambda: try_statement(connection, "DELETE FROM events") is None, 30)
     holder.execute("BEGIN; INSERT INTO events VALUES (2)")
-    insertion = start_thread(try_statement, waiter, "INSERT INTO events VALUES (1), (2)")
+    waiter.execute(f"BEGIN; {earlier_statement}")
+    insertion = start_thread(try_statement, waiter, "INSERT INTO events VALUES (1), (2); COMMIT")
     cluster.start_node(primary)
     has_returned = poll_until(
         lambda: read_placements(connection)[0][0] == primary, FAILBACK_TIMEOUT_SECONDS

@@ -16,6 +16,14 @@ namespace {
 
 using testing::IsEmpty;
 
+// Adds 1 to `row_count` accounts. It writes each row before it locks the next one.
+std::string make_upsert(int first_id, int row_count) {
+  return fmt::format(
+      "INSERT INTO accounts (id, balance) SELECT generate_series({}, {}), 1 "
+      "ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1",
+      first_id, first_id + row_count - 1);
+}
+
 // Starts with `worker` down.
 class FailbackCluster : public ScenarioCluster {
  public:
@@ -162,6 +170,50 @@ TEST_F(Migration, RepeatsTheLockWaitsOfDdlAndOfWriters) {
   EXPECT_EQ(run_query(client, "SELECT sum(balance * owner) FROM accounts"), "2");
 }
 
+TEST_F(Migration, RepeatsAFirstStatementThatWaitsForARowAfterItsWrites) {
+  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[2])), "");
+  const Reply update = start_query(other_client, make_upsert(0, 4));
+  fail_back();
+  EXPECT_EQ(*update, std::nullopt);
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(wait_for_reply(update), "");
+  EXPECT_EQ(run_query(client, "SELECT sum(balance) FROM accounts"), "5");
+}
+
+TEST_F(Migration, RepeatsALaterStatementThatWaitsForItsFirstRow) {
+  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[2])), "");
+  ASSERT_EQ(run_query(other_client, "BEGIN;" + make_deposit(accounts[3])), "");
+  const Reply update =
+      start_query(other_client, "UPDATE accounts SET balance = balance + 10 WHERE id IN (2, 3)");
+  fail_back();
+  EXPECT_EQ(*update, std::nullopt);
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(wait_for_reply(update), "");
+  EXPECT_EQ(run_query(other_client, "COMMIT; SELECT sum(balance) FROM accounts"), "22");
+}
+
+TEST_F(Migration, DoesNotRepeatALaterStatementThatHasWritten) {
+  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[2])), "");
+  ASSERT_EQ(run_query(other_client, "BEGIN;" + make_deposit(accounts[3])), "");
+  const Reply update = start_query(other_client, make_upsert(0, 4));
+  worker.restart_process();
+  simulator.run_for(10s);
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(wait_for_reply(update), "");
+  EXPECT_EQ(run_query(other_client, "COMMIT; SELECT sum(balance) FROM accounts"), "6");
+}
+
+TEST_F(Migration, RepeatedRowLockWaitKeepsItsLockTimeout) {
+  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[0])), "");
+  const Reply deposit =
+      start_query(other_client, "SET lock_timeout = '11s'; BEGIN;" + make_deposit(accounts[1]) +
+                                    make_deposit(accounts[0]));
+  fail_back();
+  EXPECT_EQ(*deposit, std::nullopt);
+  simulator.run_for(2s);
+  EXPECT_EQ(*deposit, "error 55P03");
+}
+
 TEST_F(Migration, CommitAndRollbackDuringTheCutoverReachTheNewPrimary) {
   ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[0])), "");
   ASSERT_EQ(run_query(other_client, "BEGIN;" + make_deposit(accounts[1])), "");
@@ -194,6 +246,27 @@ TEST_F(Migration, FailoverRestoresNoTransactionThatHasContinued) {
   simulator.run_for(10s);
   EXPECT_EQ(run_query(client, "COMMIT"), "error 40001");
   EXPECT_EQ(run_with_retries("SELECT sum(balance) FROM accounts"), "0");
+}
+
+// The writer's transaction is too large to migrate, so the move aborts it after 30 s.
+TEST(SessionLockMigration, SurvivesTheAbortOfOtherTransactions) {
+  ScenarioCluster cluster({.shard_count = 1});
+  SqlClient& holder = open_client(cluster);
+  SqlClient& writer = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(holder, "SELECT pg_advisory_lock(7)"), "");
+  ASSERT_EQ(cluster.run_query(writer, "BEGIN; UPDATE accounts SET note = repeat('x', 40000)"), "");
+  const ScenarioCluster::Reply move = ScenarioCluster::start_query(
+      open_client(cluster),
+      fmt::format("SELECT 1 FROM (SELECT tessera_move_shard(0, '{}')) AS move",
+                  cluster.accounts[0].followers[0]->get_name()));
+  cluster.simulator.run_for(25s);
+  ASSERT_EQ(*move, std::nullopt);
+  cluster.simulator.run_for(15s);
+  EXPECT_EQ(*move, "1");
+  EXPECT_EQ(cluster.run_query(writer, "COMMIT"), "error 40001");
+  EXPECT_EQ(cluster.run_query(writer, "SELECT pg_try_advisory_lock(7)"), "f");
+  EXPECT_EQ(cluster.run_query(holder, "SELECT pg_advisory_unlock(7)"), "t");
+  EXPECT_EQ(cluster.run_query(writer, "SELECT pg_try_advisory_lock(7)"), "t");
 }
 
 // Transactions of about 3 s, each of which adds 1 to the same four accounts of its client.
@@ -287,6 +360,84 @@ void verify_long_writers(uint64_t seed, bool has_fault) {
   }
   cluster.simulator.run_for(5s);
   EXPECT_THAT(find_leaks(cluster, cluster.monitor), IsEmpty());
+}
+
+// Transactions of about 2 s, each of which adds 1 to three random ranges of the first 16 accounts.
+struct ContendingWriter {
+  static constexpr int kAccountCount = 16;
+
+  Task<> run_transactions(Simulator& simulator, const bool& is_stopped) {
+    while (!is_stopped) {
+      int64_t deposit_count = 0;
+      try {
+        co_await client.execute_query("ROLLBACK; BEGIN");
+        for (int index = 0; index < 3; ++index) {
+          const auto first_id =
+              static_cast<int>(client.get_loop().generate_random() % kAccountCount);
+          const int row_count = client.get_loop().generate_random() % 3 == 0 ? 3 : 1;
+          const std::string update =
+              fmt::format("UPDATE accounts SET balance = balance + 1 WHERE id >= {} AND id < {}",
+                          first_id, first_id + row_count);
+          const bool is_upsert = simulator.generate_boolean(0.5);
+          co_await client.execute_query(is_upsert ? make_upsert(first_id, row_count) : update);
+          deposit_count += row_count;
+          co_await client.get_loop().sleep_for(simulator.generate_duration(0s, 1400ms));
+        }
+        co_await client.execute_query("COMMIT");
+        committed_sum += deposit_count;
+      } catch (const SqlError& error) {
+        if (error.sqlstate != SqlState::kDeadlockDetected) errors.push_back(error.message);
+        if (error.sqlstate == SqlState::kTransactionResolutionUnknown) unknown_sum += deposit_count;
+      }
+    }
+    co_await client.execute_query("ROLLBACK");
+    has_finished = true;
+  }
+
+  SqlClient& client;
+  int64_t committed_sum = 0;
+  int64_t unknown_sum = 0;
+  std::vector<std::string> errors{};
+  bool has_finished = false;
+};
+
+void verify_contending_writers(uint64_t seed, bool has_fault) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  std::deque<ContendingWriter> writers;
+  bool is_stopped = false;
+  FailbackCluster cluster(/*shard_count=*/seed % 3 == 0 ? 1 : 8, seed);
+  for (int index = 0; index < 6; ++index) {
+    ContendingWriter& writer = writers.emplace_back(open_client(cluster, index % 2));
+    writer.client.get_loop().spawn_task(writer.run_transactions(cluster.simulator, is_stopped));
+  }
+  cluster.worker.restart_process();
+  const auto is_drained = [&] { return cluster.drained_worker != nullptr; };
+  if (has_fault && cluster.simulator.run_until(is_drained)) inject_fault(cluster, seed);
+  cluster.simulator.run_for(cluster.simulator.generate_duration(0s, 5s));
+  cluster.heal_cluster();
+  cluster.simulator.run_for(12s);
+  is_stopped = true;
+  int64_t committed_sum = 0;
+  int64_t unknown_sum = 0;
+  for (const ContendingWriter& writer : writers) {
+    ASSERT_TRUE(cluster.simulator.run_until([&] { return writer.has_finished; }));
+    if (!has_fault) {
+      EXPECT_THAT(writer.errors, IsEmpty());
+    }
+    committed_sum += writer.committed_sum;
+    unknown_sum += writer.unknown_sum;
+  }
+  const int64_t sum = std::stoll(cluster.run_with_retries("SELECT sum(balance) FROM accounts"));
+  EXPECT_GE(sum, committed_sum);
+  EXPECT_LE(sum, committed_sum + unknown_sum);
+  cluster.simulator.run_for(5s);
+  EXPECT_THAT(find_leaks(cluster, cluster.monitor), IsEmpty());
+}
+
+TEST(RandomMigration, AppliesEachWaitingStatementOnce) {
+  for (const uint64_t seed : list_seeds(4)) {
+    for (const bool has_fault : {false, true}) verify_contending_writers(seed, has_fault);
+  }
 }
 
 TEST(RandomMigration, FailsNoLongTransaction) {

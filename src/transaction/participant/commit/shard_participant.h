@@ -20,6 +20,8 @@ namespace tessera {
 
 // How often a writer checks whether the store is still overloaded.
 inline constexpr Duration kOverloadPollInterval = 5ms;
+// An ended transaction releases its row locks in steps of this size.
+inline constexpr size_t kReleaseStepRowCount = 1024;
 
 // Returns the 40001 error for a shard that cannot serve a transaction now.
 SqlError make_unavailable_error(ShardId shard_id);
@@ -63,7 +65,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void set_draining(bool is_draining);
   void refuse_older_transactions() { drain_start_time_.reset(); }
   [[nodiscard]] bool is_drained() const;
-  void abort_unprepared_transactions();
+  void abort_unprepared_transactions(bool keeps_session_locks);
   // Whether `transaction` has been prepared for so long that a drain does not wait for it.
   [[nodiscard]] bool is_in_doubt(const ShardTransaction& transaction) const;
   TransactionMigration& get_migration() { return migration_; }

@@ -59,9 +59,12 @@ bool ShardParticipant::is_drained() const {
                              [&](const auto& entry) { return is_in_doubt(*entry.second); });
 }
 
-void ShardParticipant::abort_unprepared_transactions() {
+void ShardParticipant::abort_unprepared_transactions(bool keeps_session_locks) {
+  // The next primary would restore them.
+  if (migration_.is_logged()) return;
   std::vector<ShardTransactionPointer> transactions;
   for (const auto& [id, transaction] : locks_.get_transactions()) {
+    if (keeps_session_locks && transaction->locks.is_session_lock) continue;
     if (transaction->commit.can_abort_locally()) transactions.push_back(transaction);
   }
   for (const auto& transaction : transactions) abort_transaction(*transaction);
