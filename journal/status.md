@@ -26,7 +26,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - Transactions and locks ([the runs and reasons](bugs/open-needless-errors-and-waits.md)):
   - Not reproduced: B28, B42, B43, B71, B78 and B81. An attempt at 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines failed.
   - Fixed in part: [B65](bugs/cursor-fails-for-operand-of-union.md), except for `ANY` and some subqueries, and [B69](bugs/reindex-fails-cursor.md), except for a cursor that starts just before the commit.
-  - Not attempted: B45, B73, B79's two DDL statements, and writes to a newer table (B72).
+  - Also in part: [B72](bugs/insert-refuses-newer-table.md) for a plain `INSERT`, and [B73](bugs/violating-update-waits-for-lock.md) for constants. Attempts at B45 and at B79's two DDL statements failed.
 - Queries, not attempted: the needless 23503, `populate_record` in a stored expression, `FOR` over a failing join, and the rest of W13's refusals.
 - Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). Not attempted: B38, B47, B50, B56 and B83, of which the last two have no expected failure. B52 is [fixed in part](bugs/row-lock-wait-prevents-failback.md). B35, B41 and B51 did not recur, and were hardly rerun.
 - Guards: attempts at B33, B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B55, and the rest of B64.

@@ -5,9 +5,8 @@
 | Bug | What was tried | Expected failure |
 |---|---|---|
 | 55006 if a function renames a column or alters a domain of its caller's table | The check was removed. Two queries then succeeded, but two updates and an insert with a trigger got 40001, because the running plan has the table's old version. A retry would repeat that forever, so the check stays | `test_function_renames_column_of_running_query`, `test_function_alters_domain_of_running_query` |
-| B73: an `UPDATE` that violates a check waits for the row's lock first | No attempt. PostgreSQL's order would add errors: a withdrawal would fail on the old balance while a deposit commits. It would also evaluate each new row twice | `test_check_violation_ignores_row_lock` |
-| B79: two open transactions run `CREATE INDEX` on one table | No attempt. Both replace the table's one catalog entry and version, so a fix changes the catalog's format | `test_two_open_transactions_create_indexes` |
-| B45: a join with `NOWAIT` waits for a commit in doubt | No attempt. That commit can have been acknowledged, so the snapshot must wait or fail | `test_nowait_join_waits_for_row_in_doubt` |
+| B79: two open transactions run `CREATE INDEX` on one table | The command took `SHARE`, and did not lock the catalog entry first. The second still waited for the first, and its commit then removed the first index from the catalog. Both replace the table's one entry and version, so a fix changes the catalog's format | `test_two_open_transactions_create_indexes` |
+| B45: a join with `NOWAIT` waits for a commit in doubt | The snapshot gave 55P03 after its limited wait. The test passed, but a join of an unlocked row on the same shard then got 55P03 too, which is a wrong verdict. That commit can have been acknowledged, so the snapshot must wait or fail | `test_nowait_join_waits_for_row_in_doubt` |
 
 ## Not reproduced
 

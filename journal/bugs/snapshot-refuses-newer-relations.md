@@ -9,7 +9,7 @@
 **Fix:** The statement runs again (`NewerRelations`). It is planned without scans of that index, which it still maintains. For a table, the coordinator reads the catalog at the snapshot. If neither
 the OID nor the name existed, the request tells the shards to read the table as empty.
 
-**Open:** Writes and row locks in a newer table, and `SERIALIZABLE` reads of it, still give 40001: an upsert or a validation would take loaded rows for old ones. So does a write to a newer global index.
+**Open:** Writes other than [a plain `INSERT`](insert-refuses-newer-table.md), row locks in a newer table, and `SERIALIZABLE` reads of it, still give 40001: an upsert or a validation would take loaded rows for old ones. So does a write to a newer global index.
 A truncated, rewritten or replaced table gives 40001 on purpose, where PostgreSQL returns no rows.
 
 **Cost:** One failed attempt for each such statement and relation.

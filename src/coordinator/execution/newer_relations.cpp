@@ -8,11 +8,23 @@
 namespace tessera {
 namespace {
 
+// Whether `plan` adds rows without reading any, except for those with the same primary keys.
+bool is_blind_insert(const StatementPlan& plan) {
+  const auto* insert = std::get_if<RoutedInsertNode>(&plan.root->operation);
+  if (insert == nullptr || plan.command != CommandKind::kInsert) return false;
+  const RelationDescriptor& table = *insert->relation;
+  return !insert->on_conflict && plan.scans.empty() && plan.relations.size() == 1 &&
+         plan.ctes.empty() && !plan.has_user_calls && plan.global_entry_fragments.empty() &&
+         table.triggers.empty() && table.foreign_keys.empty() && table.referencing_keys.empty() &&
+         std::ranges::none_of(table.indexes, &IndexDescriptor::is_unique);
+}
+
 // A SERIALIZABLE reader would have to validate the absence of the table, and a dump must not omit
-// rows. A writer could meet loaded rows, whose timestamps precede their commit.
+// rows. Other writers could meet loaded rows, whose timestamps precede their commit.
 bool can_read_as_empty(const SessionContext& session, const CompiledStatement& compiled) {
   return session.transaction.get_isolation_level() == IsolationLevel::kRepeatableRead &&
-         !compiled.plan->takes_locks && !session.system_catalog.is_dump_transaction();
+         (!compiled.plan->takes_locks || is_blind_insert(*compiled.plan)) &&
+         !session.system_catalog.is_dump_transaction();
 }
 
 // A table that has been rewritten, truncated or replaced had rows that the snapshot should see.

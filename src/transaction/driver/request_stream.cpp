@@ -328,7 +328,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   request.set_is_long(request.has_run_program() &&
                       (session_.statement.is_long || request_.is_load));
   if (request_.precedes_locks) request.set_read_timeout_nanoseconds(options.lock_timeout.count());
-  if (const auto& ids = session_.statement.empty_relation_ids; ids && !request_.takes_locks)
+  if (const auto& ids = session_.statement.empty_relation_ids)
     request.mutable_empty_relation_ids()->Assign(ids->begin(), ids->end());
   if (!request_.takes_locks) return;
   auto& locking = *request.mutable_locking();

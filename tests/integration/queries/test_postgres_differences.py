@@ -190,12 +190,32 @@ def test_snapshot_precedes_index(check_last_result, level):
     )
 
 
+@pytest.mark.parametrize("statement, expected", [
+    ("SELECT id FROM orders ORDER BY id", [(101,), (102,)]),
+    ("SELECT id FROM orders WHERE code = 1", [(101,)]),
+    ("SELECT id FROM orders WHERE id IN (1, 102)", [(102,)]),
+    ("INSERT INTO orders VALUES (1, 1)", "23505"),
+])
+def test_repeatable_read_writes_newer_table(check_last_result, statement, expected):
+    """The transaction sees its own rows, but not those that were loaded before its snapshot."""
+    check_last_result(
+        InOtherSession("""BEGIN;
+            CREATE TABLE orders AS SELECT id, id AS code FROM generate_series(1, 100) id;
+            ALTER TABLE orders ADD PRIMARY KEY (id); CREATE INDEX ON orders (code)"""),
+        START_SNAPSHOT,
+        InOtherSession("COMMIT"),
+        "INSERT INTO orders VALUES (101, 1), (102, 2)",
+        statement,
+        expected=expected,
+    )
+
+
 @known_bug
-def test_repeatable_read_writes_newer_table(check_last_result):
+def test_repeatable_read_upserts_into_newer_table(check_last_result):
     check_last_result(
         START_SNAPSHOT,
         InOtherSession("CREATE TABLE orders (id int PRIMARY KEY)"),
-        "INSERT INTO orders VALUES (1)",
+        "INSERT INTO orders VALUES (1) ON CONFLICT DO NOTHING",
         expected=[],
     )
 
@@ -279,13 +299,18 @@ def test_duplicate_insert_ignores_row_lock(check_last_result):
     )
 
 
-@known_bug
-def test_check_violation_ignores_row_lock(check_last_result):
+@pytest.mark.parametrize("assignment, expected", [
+    ("quantity = -1", "23514"),
+    ("id = NULL", "23502"),
+    ("quantity = NULL", "55P03"),
+    pytest.param("quantity = quantity - 2", "23514", marks=known_bug, id="computed"),
+])
+def test_check_violation_ignores_row_lock(check_last_result, assignment, expected):
     check_last_result(
         InOtherSession(LOCK_ROW),
         "SET lock_timeout = '1s'",
-        "UPDATE items SET quantity = -1 WHERE id = 1",
-        expected="23514",
+        f"UPDATE items SET {assignment} WHERE id = 1",
+        expected=expected,
     )
 
 

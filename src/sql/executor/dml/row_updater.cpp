@@ -41,6 +41,36 @@ bool predict_key_change(const RelationDescriptor& relation, std::span<const Assi
   return has_changed_key(relation, row, new_row);
 }
 
+bool assigns_only_constants(std::span<const Assignment> assignments) {
+  return std::ranges::all_of(assignments, [](const Assignment& target) {
+    return target.value->kind == ExpressionKind::kConstant ||
+           target.value->kind == ExpressionKind::kParameter;
+  });
+}
+
+void check_assigned_constants(const RelationDescriptor& relation, const UpdateNode& update,
+                              std::span<const Value> row, ExecutionContext& context) {
+  Row new_row(row.data(), row.data() + relation.columns.size());
+  bool is_violated = false;
+  for (const auto& [index, value] : update.assignments) {
+    new_row[index] = evaluate_expression(*value, row, context);
+    is_violated |= new_row[index].is_null() && relation.columns[index].is_not_null;
+  }
+  for (const ExpressionPtr& check : update.check_constraints) {
+    if (is_violated || check->volatility != Volatility::kImmutable) break;
+    bool has_old_value = false;
+    visit_expression(*check, [&](const Expression& node) {
+      has_old_value |=
+          node.kind == ExpressionKind::kColumn &&
+          std::ranges::count(update.assignments, node.index, &Assignment::column_index) == 0;
+    });
+    if (has_old_value) continue;
+    const Value result = evaluate_expression(*check, new_row, context);
+    is_violated = !result.is_null() && !result.get_bool();
+  }
+  if (is_violated) check_row_constraints(relation, update.check_constraints, new_row, context);
+}
+
 RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assignment> assignments,
                        const ExpressionList& check_constraints, ExecutionContext& context)
     : relation_(relation),

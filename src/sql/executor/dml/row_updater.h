@@ -16,6 +16,13 @@ bool assigns_key_column(const RelationDescriptor& relation,
 bool predict_key_change(const RelationDescriptor& relation, std::span<const Assignment> assignments,
                         std::span<const Value> row, ExecutionContext& context);
 
+// Whether each of `assignments` is a constant or a parameter.
+bool assigns_only_constants(std::span<const Assignment> assignments);
+// For such an `update` of the unlocked `row`. Throws if those values alone violate a constraint, so
+// that no version of the row can be updated. This can run as a ComputationStep.
+void check_assigned_constants(const RelationDescriptor& relation, const UpdateNode& update,
+                              std::span<const Value> row, ExecutionContext& context);
+
 // Applies assignments to locked rows and writes them. All arguments of the constructor outlive it.
 // A row whose new values belong to another shard is only deleted, and the caller must insert it
 // there.

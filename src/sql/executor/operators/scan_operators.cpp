@@ -238,12 +238,14 @@ bool recheck_updated_row(const ScanNode& scan, std::string_view stored_row, std:
 class LockOperator final : public Operator {
  public:
   LockOperator(const ScanNode& scan, LockNode lock, OperatorPtr input, ExecutionContext& context,
-               std::span<const Assignment> assignments = {})
+               std::span<const Assignment> assignments = {},
+               const UpdateNode* constant_update = nullptr)
       : scan_(scan),
         policy_(lock.policy),
         precedes_write_(lock.precedes_write),
         key_change_condition_(std::move(lock.key_change_condition)),
         assignments_(assignments),
+        constant_update_(constant_update),
         input_(std::move(input)),
         context_(context) {}
 
@@ -255,6 +257,12 @@ class LockOperator final : public Operator {
     size_t kept_count = 0;
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       const std::span<Value> row = batch.get_row(index);
+      if (const UpdateNode* update = std::exchange(constant_update_, nullptr)) {
+        const auto step = [&] {
+          check_assigned_constants(*scan_.relation, *update, row, context_);
+        };
+        co_await ComputationStep(context_, step);
+      }
       RowLockPolicy policy = policy_;
       if (!assignments_.empty() || key_change_condition_) {
         const auto step = [&] {
@@ -334,6 +342,8 @@ class LockOperator final : public Operator {
   ExpressionPtr key_change_condition_;
   // Those of an update that assigns a key column, otherwise empty.
   std::span<const Assignment> assignments_;
+  // An update for which assigns_only_constants holds, until the first row has been checked.
+  const UpdateNode* constant_update_;
   OperatorPtr input_;
   ExecutionContext& context_;
   bool has_row_limit_ = false;
@@ -361,7 +371,7 @@ OperatorPtr create_update_lock_operator(const ScanNode& scan, const UpdateNode& 
   if (!assigns_key_column(*scan.relation, assignments)) assignments = {};
   return std::make_unique<LockOperator>(
       scan, LockNode{.policy = {kNoKeyUpdateLock}, .precedes_write = true}, std::move(input),
-      context, assignments);
+      context, assignments, assigns_only_constants(update.assignments) ? &update : nullptr);
 }
 
 }  // namespace tessera

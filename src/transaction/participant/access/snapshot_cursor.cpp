@@ -10,11 +10,28 @@ namespace {
 constexpr size_t kBatchSize = size_t{256} << 10;
 constexpr size_t kMaxRangesPerBatch = 256;
 
+// Whether the transaction has spilled, and has written to a table that `request` reads as empty.
+// merge_own_writes would miss such rows.
+bool can_have_spilled_rows(const RequestTarget& target, const proto::ExecuteRequest& request) {
+  return target.transaction && target.transaction->spill &&
+         std::ranges::any_of(request.empty_relation_ids(), [&](RelationId relation_id) {
+           return target.transaction->locks.find_relation_lock(relation_id) != nullptr;
+         });
+}
+
 }  // namespace
 
 Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
   rows.clear_rows();
-  if (std::ranges::count(context_.request.empty_relation_ids(), relation_id_) > 0) co_return false;
+  const bool has_only_own_rows =
+      std::ranges::count(context_.request.empty_relation_ids(), relation_id_) > 0;
+  if (has_only_own_rows) {
+    if (context_.request.has_locking() || can_have_spilled_rows(target_, context_.request)) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not serialize access: a table was created after the snapshot");
+    }
+    if (!target_.transaction || !target_.transaction->writes.has_changes()) co_return false;
+  }
   if (!is_stable_) {
     co_await reader_.stabilize_ranges(target_, relation_id_, ranges_);
     is_stable_ = true;
@@ -25,8 +42,9 @@ Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
     const size_t row_count = std::max<size_t>(1, max_row_count - rows.get_row_count());
     const bool has_own_writes = target_.transaction && target_.transaction->writes.has_changes();
     RowBuffer stored_rows;
-    auto remainder =
-        co_await read_stored_rows(range, row_count, has_own_writes ? stored_rows : rows);
+    std::optional<std::string> remainder;
+    if (!has_only_own_rows)
+      remainder = co_await read_stored_rows(range, row_count, has_own_writes ? stored_rows : rows);
     context_.check_target(target_);
     if (has_own_writes) {
       remainder = merge_own_writes(range, stored_rows, std::move(remainder), row_count, rows);
@@ -44,7 +62,8 @@ Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
     if (rows.get_row_count() >= max_row_count || rows.get_byte_count() >= kBatchSize) break;
   }
   has_found_row_ |= rows.get_row_count() > 0;
-  if (!has_found_row_ && range_index_ == ranges_.size() && target_.has_only_stored_rows)
+  if (!has_only_own_rows && !has_found_row_ && range_index_ == ranges_.size() &&
+      target_.has_only_stored_rows)
     co_await reader_.record_empty_read(target_, relation_id_);
   // Readers take no relation lock, so the rows can have been dropped during the read.
   context_.check_target(target_);
