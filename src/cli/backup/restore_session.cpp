@@ -11,6 +11,8 @@ namespace tessera::backup {
 namespace {
 
 constexpr std::string_view kDiskFullState = "53100";
+// A primary with a full disk refuses writes for about 3 s, until another replica takes over.
+constexpr int kMaxDiskFullCount = 20;
 
 bool has_committed(SqlConnection& connection, const std::string& transaction_id) {
   const std::string status =
@@ -33,13 +35,17 @@ std::string fetch_transaction_id(SqlConnection& connection) {
 }  // namespace
 
 void RestoreSession::run_with_retries(absl::FunctionRef<void(SqlConnection&)> run_statements) {
+  int disk_full_count = 0;
   for (int attempt_count = 1;; ++attempt_count) {
     try {
       return run_statements(connection_ ? *connection_ : connection_.emplace(database_name_));
     } catch (const QueryError& error) {
       // This also aborts an open transaction.
       connection_.reset();
-      if (error.kind == bench::ErrorKind::kUnexpected || attempt_count == kMaxAttemptCount) throw;
+      const bool is_transient = error.sqlstate == kDiskFullState
+                                    ? ++disk_full_count < kMaxDiskFullCount
+                                    : error.kind != bench::ErrorKind::kUnexpected;
+      if (!is_transient || attempt_count == kMaxAttemptCount) throw;
     }
     std::this_thread::sleep_for(kRetryDelay);
   }

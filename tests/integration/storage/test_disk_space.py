@@ -355,3 +355,25 @@ def execute_with_retries(connection, statement):
 
     wait_until(try_execute)
     return cursor
+
+
+@pytest.mark.exclusive
+@pytest.mark.parametrize("full_disk_count", [1, 2])
+def test_restore_fails_only_on_a_full_majority(
+    request, create_small_cluster, tmp_path, full_disk_count
+):
+    """BAK-3: a restore repeats the writes that a full primary refuses until its failover."""
+    if rerun_in_mount_namespace(request):
+        return
+    cluster = create_small_cluster()
+    with create_table(cluster) as connection:
+        wait_until(lambda: try_insert(connection, 0))
+        cluster.run_tool("backup", tmp_path / "backup")
+        execute_with_retries(connection, "DROP TABLE documents")
+        limit_free_space(cluster, 20 * MIB, WORKERS[:full_disk_count])
+        restore = cluster.run_tool("restore", tmp_path / "backup", check=False)
+        if full_disk_count == 1:
+            assert restore.returncode == 0, restore.stdout
+            assert execute_with_retries(connection, "SELECT FROM documents").rowcount == 100
+        else:
+            assert restore.returncode == 1 and "no space left" in restore.stdout
