@@ -161,13 +161,15 @@ class OperationStarter {
     const uint64_t size = get_shard_size(change_.loads, shard.id());
     std::vector<NodeId> replicas(shard.replicas().begin(), shard.replicas().end());
     if (std::erase(replicas, target.id()) == 0) {
-      const uint64_t free_byte_count = compute_free_space(state_, change_.monitor).at(target.id());
+      const uint64_t free_byte_count =
+          compute_free_space(state_, change_.monitor, change_.loads).at(target.id());
       if (free_byte_count < size + kDiskReserveBytes) {
         throw SqlError(SqlState::kDiskFull, R"(worker "{}" has too little disk space for shard {})",
                        target.name(), shard.id())
-            .with_detail(fmt::format("It has {} MiB free. The shard takes {} MiB, and {} MiB must "
-                                     "remain free.",
-                                     free_byte_count >> 20, size >> 20, kDiskReserveBytes >> 20));
+            .with_detail(
+                fmt::format("It has {} MiB free beside the space for compactions. The shard "
+                            "takes {} MiB, and {} MiB must remain free.",
+                            free_byte_count >> 20, size >> 20, kDiskReserveBytes >> 20));
       }
       std::erase(replicas, choose_replaced_replica(state_, shard, target));
     }

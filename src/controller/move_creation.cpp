@@ -7,6 +7,7 @@
 
 #include "controller/move_planner.h"
 #include "metadata/admin_client.h"
+#include "storage/compaction_limits.h"
 
 namespace tessera {
 namespace {
@@ -100,6 +101,15 @@ class EvacuationPlanner {
   int accepting_count_ = 0;
 };
 
+// A worker's compaction reserve grows with its table files, up to at most kMaxCompactionBytes.
+// Returns `free_byte_count` less that growth for the copies that fit above kDiskReserveBytes.
+uint64_t subtract_reserve_growth(uint64_t free_byte_count, uint64_t stored_byte_count) {
+  const uint64_t usable_count = free_byte_count - std::min(free_byte_count, kDiskReserveBytes);
+  const uint64_t max_growth =
+      kMaxCompactionBytes - std::min(kMaxCompactionBytes, stored_byte_count);
+  return free_byte_count - std::min(usable_count / 2, max_growth);
+}
+
 }  // namespace
 
 bool accepts_replicas(const proto::ClusterNodeRecord& node, const NodeMonitor& monitor) {
@@ -107,10 +117,16 @@ bool accepts_replicas(const proto::ClusterNodeRecord& node, const NodeMonitor& m
          node.is_alive() && monitor.is_responsive(node) && !monitor.is_persistently_suspected(node);
 }
 
-std::map<NodeId, uint64_t> compute_free_space(const ClusterState& state,
-                                              const NodeMonitor& monitor) {
+std::map<NodeId, uint64_t> compute_free_space(const ClusterState& state, const NodeMonitor& monitor,
+                                              const ShardLoadSamples& loads) {
+  std::map<NodeId, uint64_t> stored_sizes;
+  for (const proto::ClusterShardRecord& shard : state.shards) {
+    for (const NodeId id : get_old_replicas(shard))
+      stored_sizes[id] += get_shard_size(loads, shard.id());
+  }
   std::map<NodeId, uint64_t> free_space;
-  for (const auto& [id, node] : state.nodes) free_space[id] = monitor.get_free_byte_count(node);
+  for (const auto& [id, node] : state.nodes)
+    free_space[id] = subtract_reserve_growth(monitor.get_free_byte_count(node), stored_sizes[id]);
   for (const auto& [shard_id, move] : state.active_moves) {
     if (move.phase() != ShardMove::QUEUED && move.phase() != ShardMove::COPYING) continue;
     for (const NodeId id : subtract_nodes(move.new_replicas(), move.old_replicas())) {
@@ -126,7 +142,7 @@ uint64_t get_shard_size(const ShardLoadSamples& loads, ShardId shard_id) {
 
 Balancer create_balancer(const ClusterState& state, const NodeMonitor& monitor,
                          const ShardLoadSamples& loads) {
-  const std::map<NodeId, uint64_t> free_space = compute_free_space(state, monitor);
+  const std::map<NodeId, uint64_t> free_space = compute_free_space(state, monitor, loads);
   std::vector<BalancerWorker> workers;
   for (const auto& [id, node] : state.nodes) {
     if (get_node_role(node) != NodeRole::kWorker) continue;

@@ -12,9 +12,10 @@ namespace tessera {
 // True if `node` is a responsive worker that is not draining.
 bool accepts_replicas(const proto::ClusterNodeRecord& node, const NodeMonitor& monitor);
 
-// Returns the free disk space of each worker, less the copies that unfinished moves will add.
-std::map<NodeId, uint64_t> compute_free_space(const ClusterState& state,
-                                              const NodeMonitor& monitor);
+// Returns the free disk space of each worker, less the copies that unfinished moves will add,
+// and less the growth of its compaction reserve if further copies use the rest.
+std::map<NodeId, uint64_t> compute_free_space(const ClusterState& state, const NodeMonitor& monitor,
+                                              const ShardLoadSamples& loads);
 
 // Returns the size in `loads`, or 0.
 uint64_t get_shard_size(const ShardLoadSamples& loads, ShardId shard_id);

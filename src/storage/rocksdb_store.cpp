@@ -29,6 +29,7 @@
 #include "runtime/monotonic_clock.h"
 #include "runtime/posix_file_system.h"
 #include "storage/compaction_inputs.h"
+#include "storage/compaction_limits.h"
 #include "storage/compaction_pacer.h"
 #include "storage/engine_context.h"
 #include "storage/garbage_compactor.h"
@@ -133,8 +134,9 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
   // The memtable and the WAL stay empty, so RocksDB's write stalls never apply.
   options.write_buffer_size = 64 << 10;
   // A compaction of a level other than 0 takes about 12 files.
-  options.max_compaction_bytes = std::clamp<uint64_t>(
-      3 * store_options.write_buffer_budget, 12 * options.target_file_size_base, uint64_t{4} << 30);
+  options.max_compaction_bytes =
+      std::clamp<uint64_t>(3 * store_options.write_buffer_budget,
+                           12 * options.target_file_size_base, kMaxCompactionBytes);
   options.table_properties_collector_factories = {create_table_file_sampler()};
   options.allow_fallocate = false;
   options.max_file_opening_threads = store_options.background_thread_count;

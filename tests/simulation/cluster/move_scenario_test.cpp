@@ -125,6 +125,22 @@ TEST_F(MoveScenario, RefusesATargetWhoseCompactionsNeedItsFreeSpace) {
   EXPECT_EQ(cluster_.run_query(client_, make_move(get_spare())), "error 53100");
 }
 
+TEST_F(MoveScenario, RefusesATargetWhoseCompactionsWouldNeedTheSpaceOfTheCopy) {
+  ASSERT_EQ(cluster_.run_with_retries("UPDATE accounts SET note = repeat('x', 10000)"), "");
+  simulator_.run_for(15s);
+  const uint64_t size_bytes = std::stoull(get_shard_column("size_bytes"));
+  ASSERT_GT(size_bytes, 0);
+  const auto set_free_space = [&](uint64_t usable_byte_count) {
+    for (size_t index = 0; index < 3; ++index)
+      get_spare(index).get_disk().set_free_byte_count((uint64_t{512} << 20) + usable_byte_count);
+    simulator_.run_for(3s);
+  };
+  set_free_space(size_bytes * 3 / 2);
+  EXPECT_EQ(cluster_.run_query(client_, make_move(get_spare())), "error 53100");
+  set_free_space(size_bytes * 5 / 2);
+  EXPECT_EQ(cluster_.run_query(client_, make_move(get_spare())), "");
+}
+
 TEST_F(MoveScenario, RollsBackACanceledMove) {
   const std::string placement = get_shard_column("replica_workers");
   const auto reply = start_blocked_move();
