@@ -8,6 +8,7 @@
 #include "common/metrics.h"
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
+#include "runtime/disk_space_wait.h"
 #include "runtime/task_group.h"
 #include "storage/import_id.h"
 
@@ -44,6 +45,12 @@ Task<std::optional<PartResult>> request_part(RpcPeer& source, const ShardReplica
     co_await call->finished.wait_for_notification(loop, loop.get_time() + kDeposedSourceTimeout);
   } while (!call->result && replica.get_epoch() == epoch);
   co_return std::move(call->result);
+}
+
+bool is_move_target(const ShardReplica& replica, NodeId node_id) {
+  const ShardPlacement& placement = replica.get_placement();
+  return !replica.is_appointed() &&
+         contains_node(MemberList(placement.replicas).last(placement.added_replica_count), node_id);
 }
 
 }  // namespace
@@ -130,6 +137,12 @@ Task<std::optional<ImportedShard>> ShardCopier::import_shard(PeerLink& source,
   while (part) {
     copy.state += part->state_part();
     if (part->is_finished()) break;
+    // The controller rolls such a move back. The deletion of its copy needs the disk ballast.
+    while ((store_.is_disk_full() || has_recent_disk_space_wait()) &&
+           is_move_target(replica, view_.get_local_node_id())) {
+      was_placed = true;
+      co_await loop_.sleep_for(kReplicationTickInterval);
+    }
     // The move has been canceled if this worker has left the placement.
     const bool is_placed =
         contains_node(replica.get_placement().replicas, view_.get_local_node_id());
