@@ -16,6 +16,15 @@ namespace {
 constexpr Duration kLeaseExpiryDelay =
     add_drift_margin(kLeaderLeaseDuration + kRegistrationLeaseDuration);
 
+// True if a target of the move of `shard` is running and has finished its copy.
+bool has_complete_target(const StateChange& change, const proto::ClusterShardRecord& shard) {
+  return std::ranges::any_of(get_replicas(shard).last(shard.added_replica_count()), [&](NodeId id) {
+    const proto::ClusterNodeRecord& node = change.get_node(id);
+    return node.is_alive() && !node.is_abandoned() &&
+           change.monitor.has_complete_replica(node, shard);
+  });
+}
+
 // A stopped worker has sent no heartbeat to a new leader.
 bool is_empty_replica(const StateChange& change, const proto::ClusterShardRecord& shard,
                       NodeId node_id) {
@@ -30,6 +39,11 @@ bool is_empty_replica(const StateChange& change, const proto::ClusterShardRecord
 
 }  // namespace
 
+bool is_lost_replica(const StateChange& change, const proto::ClusterShardRecord& shard,
+                     NodeId node_id) {
+  return change.get_node(node_id).is_abandoned() || is_empty_replica(change, shard, node_id);
+}
+
 bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
   if (worker.is_alive()) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState, R"(worker "{}" is running)",
@@ -37,10 +51,10 @@ bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
   }
   ClusterState& state = change.next;
   for (const proto::ClusterShardRecord& shard : state.shards) {
-    if (std::ranges::all_of(get_old_replicas(shard), [&](NodeId id) {
-          return id == worker.id() || change.get_node(id).is_abandoned() ||
-                 is_empty_replica(change, shard, id);
-        })) {
+    if (std::ranges::all_of(
+            get_old_replicas(shard),
+            [&](NodeId id) { return id == worker.id() || is_lost_replica(change, shard, id); }) &&
+        !has_complete_target(change, shard)) {
       throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                      R"(worker "{}" has the last replica of shard {})", worker.name(), shard.id())
           .with_hint("Start the worker, or restore a backup into a new cluster.");

@@ -6,6 +6,10 @@
 // worker (ShardTakeover), and no process may bring the data back.
 namespace tessera {
 
+// True if worker `node_id` is abandoned, or has started without its data of `shard`.
+bool is_lost_replica(const StateChange& change, const proto::ClusterShardRecord& shard,
+                     NodeId node_id);
+
 // Returns false if the request has to wait. Throws SqlError before it changes anything.
 bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "controller/abandonment.h"
 #include "controller/balancer.h"
 #include "controller/move_creation.h"
 #include "metadata/admin_client.h"
@@ -73,7 +74,9 @@ class MovePlanner {
 
   // Returns true if the move has ended.
   bool advance_move(ShardMove& move, proto::ClusterShardRecord& shard) {
-    if (move.error().empty() && move.phase() != ShardMove::REMOVING) {
+    if (has_only_abandoned_sources(shard)) {
+      revoke_rollback(move);
+    } else if (move.error().empty() && move.phase() != ShardMove::REMOVING) {
       move.set_error(find_failure(move, shard));
     }
     if (!move.error().empty()) {
@@ -102,6 +105,19 @@ class MovePlanner {
       return added_ids.empty();
     }
     return false;
+  }
+
+  // True if only the targets of the move of `shard` have its data, so that no rollback can end.
+  [[nodiscard]] bool has_only_abandoned_sources(const proto::ClusterShardRecord& shard) const {
+    return shard.added_replica_count() > 0 &&
+           std::ranges::all_of(get_old_replicas(shard),
+                               [&](NodeId id) { return change_.get_node(id).is_abandoned(); });
+  }
+
+  void revoke_rollback(ShardMove& move) {
+    move.clear_error();
+    move.clear_is_canceled();
+    if (move.phase() == ShardMove::ROLLING_BACK) set_phase(move, ShardMove::COPYING);
   }
 
   // Returns the workers that get a replica or the primary.
@@ -271,6 +287,10 @@ class MovePlanner {
   [[nodiscard]] bool can_roll_back(const ShardMove& move,
                                    const proto::ClusterShardRecord& shard) const {
     if (can_serve_alone(move.old_replicas(), shard)) return true;
+    // The targets can have the only copies, and would delete them.
+    if (std::ranges::all_of(move.old_replicas(),
+                            [&](NodeId id) { return is_lost_replica(change_, shard, id); }))
+      return false;
     const auto informed_count = std::ranges::count_if(move.old_replicas(), [&](NodeId id) {
       return change_.monitor.has_reported_on(change_.get_node(id), shard.version());
     });

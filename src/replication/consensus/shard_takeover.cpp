@@ -13,6 +13,12 @@ std::pair<Epoch, LogIndex> get_log_position(const proto::ShardVote& vote) {
   return {vote.last_epoch(), vote.last_index()};
 }
 
+// True if `membership` replaces a shard's only member with another.
+bool is_joint_pair(const Membership& membership) {
+  return membership.members.size() == 2 && membership.incoming_members.size() == 1 &&
+         membership.outgoing_members.size() == 1;
+}
+
 }  // namespace
 
 ShardTakeover::ShardTakeover(ReplicaContext& context, ShardReplica& replica)
@@ -63,6 +69,12 @@ std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {
                    replica_.get_shard_id(), local_vote.last_index());
       earlier_leases_.raise_ceiling(result->lost_timestamp_ceiling);
     }
+    // The union has the same quorum. It shows the source that the target has led, and can have
+    // continued without it.
+    if (is_joint_pair(result->membership) &&
+        contains_node(result->membership.incoming_members, context_.view.get_local_node_id())) {
+      result->membership = {result->membership.members};
+    }
     return result;
   }
   if (fetch_source_ != best_voter->link) {
@@ -110,13 +122,21 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
     return vote ? &*vote : nullptr;
   };
   const ShardPlacement& placement = replica_.get_placement();
-  const bool has_current_quorum = membership.has_quorum([&](NodeId node_id) {
+  const auto has_current_vote = [&](NodeId node_id) {
     if (contains_node(placement.unannounced_replicas, node_id)) return false;
     const proto::ShardVote* vote = find_vote(node_id);
     return vote != nullptr && (vote->is_current() || (vote->is_current_at_stop() &&
                                                       find_node(node_id)->has_verified_log &&
                                                       placement.counts_toward_majority(node_id)));
-  });
+  };
+  // The only old member is in every quorum, and the target has not led (see advance_takeover). So
+  // the target has no further commit, and the source can finish the placement's rollback alone.
+  const NodeId local_id = context_.view.get_local_node_id();
+  if (is_joint_pair(membership) && contains_node(membership.outgoing_members, local_id) &&
+      placement.replicas == std::vector{local_id} && has_current_vote(local_id)) {
+    return Result{.membership = {{local_id}}};
+  }
+  const bool has_current_quorum = membership.has_quorum(has_current_vote);
   Result result{.membership = std::move(membership)};
   if (has_current_quorum) return result;
   bool has_removed_member = false;

@@ -8,10 +8,10 @@
 
 namespace tessera {
 
-// By default, each of three workers has a replica of every shard.
-class LostMember : public testing::Test, public ScenarioCluster {
+// A cluster of any shape whose workers can lose their disks and be abandoned.
+class WorkerLossFixture : public testing::Test, public ScenarioCluster {
  protected:
-  explicit LostMember(const ClusterShape& cluster_shape = {}) : ScenarioCluster(cluster_shape) {}
+  explicit WorkerLossFixture(const ClusterShape& cluster_shape) : ScenarioCluster(cluster_shape) {}
 
   struct DiskImage {
     SimulatedDisk::Image files;
@@ -63,6 +63,18 @@ class LostMember : public testing::Test, public ScenarioCluster {
   std::string get_status(const std::string& id) {
     return run_with_retries(fmt::format("SELECT txid_status({})", id));
   }
+
+  const Account& account = accounts[0];
+  SimulatedProcess& operator_process = simulator.add_process("operator");
+  RpcServer& operator_server =
+      operator_process.own_object(create_rpc_server(operator_process, "", "tessera"));
+};
+
+// By default, each of three workers has a replica of every shard.
+class LostMember : public WorkerLossFixture {
+ protected:
+  explicit LostMember(const ClusterShape& cluster_shape = {}) : WorkerLossFixture(cluster_shape) {}
+
   // Commits a deposit without `survivor`, and loses the two workers that have it.
   std::string lose_deposit() {
     survivor.process.crash_process();
@@ -75,13 +87,9 @@ class LostMember : public testing::Test, public ScenarioCluster {
     return id;
   }
 
-  const Account& account = accounts[0];
   WorkerNode& first = find_worker(*account.primary);
   WorkerNode& second = find_worker(*account.followers[0]);
   WorkerNode& survivor = find_worker(*account.followers[1]);
-  SimulatedProcess& operator_process = simulator.add_process("operator");
-  RpcServer& operator_server =
-      operator_process.own_object(create_rpc_server(operator_process, "", "tessera"));
 };
 
 }  // namespace tessera

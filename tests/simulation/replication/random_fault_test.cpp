@@ -317,5 +317,18 @@ TEST(RandomFaults, KeepsThemInJointMemberships) {
   }
 }
 
+TEST(RandomFaults, KeepsThemWhileTheOnlyReplicaMoves) {
+  const std::vector<uint64_t> seeds = list_seeds(30);
+  spdlog::set_level(seeds.size() == 1 ? spdlog::level::debug : spdlog::level::off);
+  for (const uint64_t seed : seeds) {
+    SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
+    ReplicationClusterOptions options = generate_options(seed);
+    options.replica_count = 1;
+    options.worker_count = 2;
+    RandomFaultRun(options).run_rounds(/*has_joint_memberships=*/true);
+    if (HasFailure()) return;
+  }
+}
+
 }  // namespace
 }  // namespace tessera
