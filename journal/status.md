@@ -19,7 +19,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), an [older copy](bugs/older-copy-before-redistribution.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
 - **A change of roles in doubt blocks unrelated statements.** [Other DDL no longer does](bugs/ddl-in-doubt-blocks-lookups.md). The rest needs a catalog row for each role, and has had no attempt.
 - **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.
-- The repair after an abandonment had lost data in each of the seven independent runs that tested it. A restore or drain onto full disks is untested.
+- The repair after an abandonment had lost data in each of the seven independent runs that tested it.
 - A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
 - Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
 - The generators of nested statements and events have run about 1,350 and 7,200 seeds. The simulation's model has no triggers or functions.
