@@ -13,9 +13,9 @@ a commit, the coordinator lists all retired rows, and deletes them 25 s later. A
 it has found the sequence in the catalog starts again. A dump whose row is retired or gone records the position at its snapshot.
 
 A transaction records the sequence ids that it allocates. At its end, the rows of those that a rollback has undone are deleted in
-the background. So are all of them after a commit that fails with 40001.
+the background. So are all of them after a commit that fails with 40001. [A record](sequence-of-dead-coordinator-remains.md) covers the other failures.
 
-**Still open, not attempted:** the row of a definition whose commit failed otherwise or whose coordinator died before it (`test_sequence_of_dead_coordinator_leaves_no_row`), and the revocation count that a relation
+**Still open, not attempted:** the revocation count that a relation
 leaves on every shard if it is changed while a coordinator is unreachable. Without that count, shards would accept a revoked lock.
 
 **Cost:** Dropping a sequence writes to the shard of its row.

@@ -10,6 +10,7 @@
 #include "coordinator/introspection/session_activity.h"
 #include "coordinator/logical/slot_retention.h"
 #include "coordinator/routines/lost_session_locks.h"
+#include "coordinator/routines/sequences/uncommitted_states.h"
 #include "coordinator/schema/catalog/cache_prefetch.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
@@ -101,6 +102,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     register_lost_lock_handler(loop);
     loop.event_loop.spawn_task(confirm_departures(loop));
     if (index == 0) watch_for_abandoned_schemas(loop);
+    if (index == 0) watch_for_abandoned_states(loop);
     if (index == 0) repair_tables_after_abandonments(loop);
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
     if (index == 0) loop.event_loop.spawn_task(poll_lost_invalidations(loop));

@@ -12,7 +12,7 @@
 #include "coordinator/execution/speculation/command_speculation.h"
 #include "coordinator/execution/statement_locks.h"
 #include "coordinator/logical/replication_session.h"
-#include "coordinator/routines/sequences/retired_states.h"
+#include "coordinator/routines/sequences/uncommitted_states.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/session/client_row_sink.h"

@@ -2,6 +2,7 @@
 
 #include "coordinator/execution/command_runner.h"
 #include "coordinator/routines/sequences/retired_states.h"
+#include "coordinator/routines/sequences/uncommitted_states.h"
 #include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/state/membership_lease.h"
@@ -181,21 +182,24 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   }
   session_.deferred_events.end_transaction();
   reset_state(BlockStatus::kIdle);
-  std::vector<Row> new_sequence_ids = start_undone_state_removal(session_, /*is_commit=*/true);
+  UncommittedStates sequence_states = start_undone_state_removal(session_, /*is_commit=*/true);
   const TransactionId announcing_id =
       session_.catalog.has_unchecked_changes() ? transaction.get_transaction_id() : 0;
   std::exception_ptr error;
+  TransactionStatus outcome = TransactionStatus::kCommitted;
   if (session_.transaction.has_started()) {
     try {
       co_await session_.transaction.commit_transaction();
     } catch (const SqlError& failure) {
       error = std::current_exception();
-      if (failure.sqlstate == SqlState::kSerializationFailure)
-        start_state_removal(session_.loop, std::move(new_sequence_ids));
+      outcome = failure.sqlstate == SqlState::kSerializationFailure
+                    ? TransactionStatus::kAborted
+                    : TransactionStatus::kInProgress;
     }
   } else {
     session_.transaction.abort_transaction();
   }
+  start_state_cleanup(session_.loop, std::move(sequence_states), outcome);
   // Their holders are group members, which end with an abort.
   const bool has_separate_locks = session_.access_share_locks.has_transferred_lock() ||
                                   session_.advisory_locks.has_portal_locks();

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from harness.concurrency import poll_until
-from harness.promises import check_promise, known_bug
+from harness.promises import check_promise
 from harness.statements import get_sqlstate
 
 # With one shard, it counts the rows of the catalog and of all sequence states.
@@ -98,7 +98,6 @@ def test_sequence_of_failed_commit_leaves_no_row(start_cluster):
     assert session.fetch_value("SELECT nextval('items_id_seq')") == 2
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_sequence_of_dead_coordinator_leaves_no_row(start_cluster):
     cluster = start_cluster(workers=3, shards=1, coordinators=2)

@@ -63,6 +63,25 @@ Task<> run_in_background(LoopContext& loop, uint32_t database_oid, std::string_v
   }
 }
 
+void run_after_departures(LoopContext& loop, std::string_view action,
+                          Task<> (*work)(SessionContext&)) {
+  // The first map follows this process's own restart.
+  loop.cluster_view.add_listener([&loop, action, work, known_count = SIZE_MAX]() mutable {
+    const auto count = static_cast<size_t>(std::ranges::count_if(
+        loop.cluster_view.get_map().nodes,
+        [](const auto& node) { return node.second.role == NodeRole::kCoordinator; }));
+    if (count >= std::exchange(known_count, count)) return;
+    loop.event_loop.spawn_task(run_in_background(loop, kInitialDatabaseOid, action, work));
+  });
+}
+
+bool has_process_ended(const ClusterMap& map, NodeId node_id, uint64_t incarnation) {
+  const auto node = map.nodes.find(node_id);
+  if (node != map.nodes.end()) return node->second.incarnation > incarnation;
+  // An incarnation is the version of the first map that has the node.
+  return map.version > incarnation;
+}
+
 bool is_repeatable_failure(const SqlError& error) {
   return error.sqlstate == SqlState::kSerializationFailure ||
          error.sqlstate == SqlState::kDeadlockDetected || error.sqlstate == SqlState::kStalePlan ||

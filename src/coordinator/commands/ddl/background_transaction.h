@@ -16,6 +16,12 @@ Task<std::unique_ptr<SqlError>> try_in_new_session(LoopContext& loop, uint32_t d
 Task<> run_in_background(LoopContext& loop, uint32_t database_oid, std::string_view action,
                          std::function<Task<>(SessionContext&)> work);
 
+// Calls that after the start of this process, and after each removal of a coordinator.
+void run_after_departures(LoopContext& loop, std::string_view action,
+                          Task<> (*work)(SessionContext&));
+// Whether `map` shows that the process has been replaced or removed.
+bool has_process_ended(const ClusterMap& map, NodeId node_id, uint64_t incarnation);
+
 // Whether a transaction that has failed with `error` can succeed without a change of any data.
 bool is_repeatable_failure(const SqlError& error);
 

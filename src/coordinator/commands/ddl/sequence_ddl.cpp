@@ -4,9 +4,9 @@
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
-#include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
 #include "coordinator/routines/sequences/sequence_options.h"
+#include "coordinator/routines/sequences/uncommitted_states.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/schema/locks/definition_locks.h"
 

@@ -29,10 +29,7 @@ bool is_abandoned(const std::string& schema_name, const ClusterMap& map) {
       !absl::SimpleAtoi(parts[3], &incarnation)) {
     return false;
   }
-  const auto node = map.nodes.find(node_id);
-  if (node != map.nodes.end()) return node->second.incarnation > incarnation;
-  // An incarnation is the version of the first map that has the node.
-  return map.version > incarnation;
+  return has_process_ended(map, node_id, incarnation);
 }
 
 Task<> remove_abandoned_schemas(SessionContext& session) {
@@ -113,15 +110,7 @@ void start_schema_removal(LoopContext& loop, CatalogKey schema) {
 }
 
 void watch_for_abandoned_schemas(LoopContext& loop) {
-  // The first map follows this process's own restart.
-  loop.cluster_view.add_listener([&loop, known_count = SIZE_MAX]() mutable {
-    const auto count = static_cast<size_t>(std::ranges::count_if(
-        loop.cluster_view.get_map().nodes,
-        [](const auto& node) { return node.second.role == NodeRole::kCoordinator; }));
-    if (count >= std::exchange(known_count, count)) return;
-    loop.event_loop.spawn_task(
-        run_in_background(loop, kInitialDatabaseOid, kRemovalAction, remove_abandoned_schemas));
-  });
+  run_after_departures(loop, kRemovalAction, remove_abandoned_schemas);
 }
 
 }  // namespace tessera

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "coordinator/state/loop_context.h"
 
 // The transaction that drops a sequence or replaces its definition marks its state row as retired.
@@ -18,13 +20,7 @@ void start_retired_state_removal(LoopContext& loop);
 // lost their replacement or drop there. Returns false if that has failed.
 Task<bool> try_revive_sequence_states(LoopContext& loop);
 
-// Call it for the new `id` of a locked or inserted sequence, before its state is used.
-void record_new_sequence_id(SessionContext& session, RelationId id);
-// Call it before the transaction commits or aborts. Deletes the rows of the new ids that it leaves
-// out of the catalog. No other session has seen those, so they need no delay. Returns the keys of
-// the rows that a commit keeps.
-std::vector<Row> start_undone_state_removal(SessionContext& session, bool is_commit);
-// Takes that result if the commit has failed, and is known to have aborted.
-void start_state_removal(LoopContext& loop, std::vector<Row> ids);
+// Returns the ids of the committed sequences of all databases.
+Task<std::set<int64_t>> list_sequence_ids(SessionContext& session);
 
 }  // namespace tessera

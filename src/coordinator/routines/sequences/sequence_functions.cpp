@@ -7,6 +7,7 @@
 
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/routines/sequences/retired_states.h"
+#include "coordinator/routines/sequences/uncommitted_states.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/invalidation.h"
 
@@ -70,7 +71,7 @@ bool is_lookup_expired(const SessionContext& session, TimePoint lookup_time) {
 // `numbers` are the plan's parameters after the sequence's id.
 Task<Row> run_state_plan(SessionContext& session, std::shared_ptr<const StatementPlan> plan,
                          RelationId id, std::vector<int64_t> numbers) {
-  if (auto& new_ids = session.sequence_values.new_ids; new_ids.contains(id)) new_ids[id] = true;
+  co_await record_state_use(session, id);
   Row parameters{Value::from_integer(static_cast<int64_t>(id))};
   for (const int64_t number : numbers) parameters.push_back(Value::from_integer(number));
   co_return (

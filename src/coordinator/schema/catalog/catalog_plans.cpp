@@ -124,6 +124,15 @@ CatalogPlans::CatalogPlans() {
       "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1");
   select_lost_invalidation =
       plan_text(query + " WHERE database_oid = -5 AND schema = '' AND name = ''");
+  insert_uncommitted_sequence = plan_text(
+      "INSERT INTO tessera_catalog VALUES (-6, $1::int8::text, "
+      "$2::int8::text || ' ' || $3::int8::text || ' ' || $4::int8::text, '') "
+      "ON CONFLICT DO NOTHING");
+  delete_uncommitted_sequence =
+      plan_text("DELETE FROM tessera_catalog WHERE database_oid = -6 AND schema = $1::int8::text");
+  select_uncommitted_sequences = plan_text(
+      "SELECT schema::int8, split_part(name, ' ', 1)::int8, split_part(name, ' ', 2)::int8, "
+      "split_part(name, ' ', 3)::int8 FROM tessera_catalog WHERE database_oid = -6");
 
   RelationDescriptor sequences{.id = kSequenceStateRelationId,
                                .name = "tessera_sequences",

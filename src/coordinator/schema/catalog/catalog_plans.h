@@ -78,6 +78,11 @@ struct CatalogPlans {
   // The row of catalog/lost_invalidations.h, which has an id ($1) as a decimal number.
   std::shared_ptr<const StatementPlan> record_lost_invalidation;
   std::shared_ptr<const StatementPlan> select_lost_invalidation;
+  // The rows of sequences/uncommitted_states.h: a sequence id ($1), and the transaction id ($2),
+  // node id ($3) and incarnation ($4) of its creator.
+  std::shared_ptr<const StatementPlan> insert_uncommitted_sequence;
+  std::shared_ptr<const StatementPlan> delete_uncommitted_sequence;
+  std::shared_ptr<const StatementPlan> select_uncommitted_sequences;
 
   // A distributed built-in table has the state of each sequence that has been used, by its id ($1):
   // the number of setval calls, a base value, and how many values from there on have been reserved.
