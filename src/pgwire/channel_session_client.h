@@ -34,6 +34,7 @@ class ChannelSessionClient : public SessionClient {
   void send_copy_done() override;
   void send_copy_both_response() override { send_copy_response('W', WireFormat::kText, 0); }
   [[nodiscard]] bool has_input() const override { return channel_.has_input(); }
+  [[nodiscard]] uint64_t get_read_count() const override { return channel_.get_read_count(); }
 
   void set_interruption(const SqlError* error) override { channel_.set_interruption(error); }
   void set_stall_timeout(Duration timeout) override { channel_.set_stall_timeout(timeout); }

@@ -256,6 +256,7 @@ void ClientChannel::handle_readable() {
     if (result.is_closed) return end_input();
     if (result.byte_count == 0) return;
     read_ahead_.append_bytes({group_.read_buffer.data(), result.byte_count});
+    ++read_count_;
     progress_.notify_all();
   }
 }

@@ -64,6 +64,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // Returns the received bytes that follow the last message taken.
   [[nodiscard]] std::string_view peek_input() const { return input_.get_bytes(); }
   [[nodiscard]] bool has_input() const { return !input_.is_empty() || !read_ahead_.is_empty(); }
+  [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
   // Waits for more bytes. Returns false if none will come.
   Task<bool> wait_for_input();
   // Throws SqlError 08006 if the input ends first.
@@ -123,6 +124,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // Of the login's finished waits for input, and of the current one.
   Duration client_wait_time_{};
   std::optional<TimePoint> client_wait_start_time_;
+  uint64_t read_count_ = 0;
   // The payload size of the remainder of split_message, until `input_` has its header.
   uint32_t remainder_size_ = 0;
   // Reading has stopped because `read_ahead_` is full, so no further event will come.

@@ -92,6 +92,8 @@ class SessionClient {
   virtual void send_copy_both_response() {}
   // Whether the client has sent a part of another message.
   [[nodiscard]] virtual bool has_input() const { return false; }
+  // Counts the reads of the connection that have returned bytes. It is 0 without a connection.
+  [[nodiscard]] virtual uint64_t get_read_count() const { return 0; }
 
   // While `error` is not null, flush_output and read_copy_data throw it instead of waiting for the
   // client, also if they are waiting already. It must stay valid until the next call.

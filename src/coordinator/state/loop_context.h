@@ -48,6 +48,15 @@ struct CatalogState {
   // See definition_lease.h.
   TimePoint lease_expiry_time = TimePoint::min();
   bool is_removing_announcements = false;
+  // The numbers of the last confirmation of the lease that has started, and that has succeeded.
+  uint64_t started_confirmation_number = 0;
+  uint64_t completed_confirmation_number = 0;
+  bool is_confirming = false;
+  WaitQueue confirmation_ended;
+  // What the latter has read.
+  std::string missed_change_id;
+  // The last 40001 of a confirmation. Its waiters fail too, instead of repeating it one by one.
+  std::shared_ptr<const SqlError> confirmation_error;
   // When the map showed that the catalog's shard had lost its majority. Empty while it has one.
   std::optional<TimePoint> outage_start_time;
   // For wait_for_invalidation_poll: the cache's verification time when this loop last found it too

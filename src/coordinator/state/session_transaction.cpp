@@ -64,6 +64,14 @@ SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& setti
       client_(client),
       transaction_(loop.transaction_driver->create_transaction()) {}
 
+uint64_t SessionTransaction::get_required_confirmation_number() const {
+  const uint64_t read_count = client_.get_read_count();
+  const uint64_t input_number = read_count != 0 ? read_count : statement_number_;
+  if (std::exchange(confirmation_input_number_, input_number) != input_number)
+    confirmation_number_ = loop_.catalog_state.started_confirmation_number + 1;
+  return confirmation_number_;
+}
+
 void SessionTransaction::update_timestamps() {
   statement_timestamp_ =
       convert_unix_nanoseconds_to_timestamp(static_cast<int64_t>(loop_.event_loop.get_wall_time()));

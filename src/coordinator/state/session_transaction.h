@@ -51,6 +51,9 @@ class SessionTransaction {
   }
   // Counts the StatementScopes and the statements of routines.
   [[nodiscard]] uint64_t get_statement_number() const { return statement_number_; }
+  // Returns the number of a confirmation (definition_lease.h) that starts after the arrival of the
+  // current statement. Statements that have arrived together share one.
+  [[nodiscard]] uint64_t get_required_confirmation_number() const;
   // Whether the transaction has started a plan.
   [[nodiscard]] bool has_started() const { return has_started_; }
   [[nodiscard]] IsolationLevel get_isolation_level() const;
@@ -163,6 +166,9 @@ class SessionTransaction {
   bool is_in_statement_ = false;
   bool has_lowered_isolation_level_ = false;
   uint64_t statement_number_ = 0;
+  // The last result of get_required_confirmation_number, and the client's input that it is for.
+  mutable uint64_t confirmation_number_ = 0;
+  mutable std::optional<uint64_t> confirmation_input_number_;
   std::unique_ptr<SqlError> cancellation_;
   WaitQueue canceled_;
 };

@@ -21,6 +21,7 @@ pytestmark = [pytest.mark.namespaces, pytest.mark.exclusive]
 COUNT_QUERY = "SELECT count(*) FROM items WHERE id = 1"
 INSERTION = "INSERT INTO items VALUES (1) ON CONFLICT DO NOTHING"
 FUNCTION = "CREATE OR REPLACE FUNCTION get_number() RETURNS int LANGUAGE sql AS 'SELECT {}'"
+VIEW = "CREATE OR REPLACE VIEW numbers AS SELECT {} AS number"
 
 
 def isolate_nodes(cluster, names):
@@ -60,7 +61,11 @@ def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster):
                  INSERTION, id="lock"),
     pytest.param("BEGIN; UPDATE items SET amount = amount WHERE id = 2 RETURNING amount",
                  "UPDATE items SET amount = 1 WHERE id = 2", id="write"),
-    pytest.param("SELECT get_number()", FUNCTION.format(1), id="function", marks=intermittent_bug),
+    pytest.param("SELECT get_number()", FUNCTION.format(1), id="function"),
+    pytest.param("TABLE numbers", VIEW.format(1), id="view"),
+    pytest.param("SET LOCAL ROLE clerk; SELECT 0", "DROP ROLE clerk", id="role"),
+    pytest.param("SELECT (nextval('ids') > 1000)::int", "SELECT setval('ids', 1000)", id="sequence",
+                 marks=intermittent_bug),
 ])
 def test_stopped_clocks_extend_lease(
         start_partitioned_cluster, tmp_path, monkeypatch, query, change):
@@ -74,6 +79,7 @@ def test_stopped_clocks_extend_lease(
     writer, reader = cluster.open_session(0), cluster.open_session(1)
     writer.run_query("CREATE TABLE items (id int PRIMARY KEY, amount int); " + FUNCTION.format(0))
     writer.run_query("INSERT INTO items VALUES (2, 0)")
+    writer.run_query("CREATE ROLE clerk; CREATE SEQUENCE ids CACHE 100; " + VIEW.format(0))
     writer.run_query("SELECT tessera_move_shard(0, 'worker-1')")
     assert cluster.wait_for_catch_up()
     assert reader.fetch_value(query) == 0

@@ -94,5 +94,25 @@ TEST(DefinitionLease, UserSchemaShadowsAViewOnACoordinatorThatIsCutOff) {
   EXPECT_EQ(cluster.run_query(reader, "TABLE fees"), "2");
 }
 
+TEST(DefinitionLease, IsolatedCoordinatorRefusesAllCallsTogether) {
+  ScenarioCluster cluster;
+  ASSERT_EQ(cluster.run_with_retries(kDefinitions), "");
+  std::vector<SqlClient*> clients;
+  for (int index = 0; index < 10; ++index) {
+    clients.push_back(&open_client(cluster, 1));
+    ASSERT_EQ(cluster.run_query(*clients.back(), "SELECT get_fee()"), "1");
+  }
+  SimulatedProcess& coordinator = cluster.coordinators[1].process;
+  for (SimulatedProcess* process : cluster.list_processes()) {
+    if (process != &coordinator) cluster.simulator.partition_processes(coordinator, *process);
+  }
+  std::vector<ScenarioCluster::Reply> replies;
+  replies.reserve(clients.size());
+  for (SqlClient* client : clients)
+    replies.push_back(ScenarioCluster::start_query(*client, "SELECT get_fee()"));
+  cluster.simulator.run_for(10s);
+  for (const ScenarioCluster::Reply& reply : replies) EXPECT_EQ(*reply, "error 40001");
+}
+
 }  // namespace
 }  // namespace tessera

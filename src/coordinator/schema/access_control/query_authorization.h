@@ -24,6 +24,7 @@ inline bool is_statement_authorized(const SessionContext& session,
               session.loop.descriptor_cache.get_generation() &&
           session.catalog.get_generation() != 0 &&
           session.get_time() < session.loop.role_cache.refresh_time &&
+          is_lease_confirmed(session.loop, session.transaction) &&
           !has_announced_definition_change(session.loop) &&
           !has_announced_privilege_change(session.loop));
 }

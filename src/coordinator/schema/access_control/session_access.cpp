@@ -88,6 +88,7 @@ Task<bool> SessionAccess::confirm_revision() {
 }
 
 Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
+  co_await confirm_definition_lease(session_.loop, session_.transaction);
   const RoleCache& cache = session_.loop.role_cache;
   const bool has_ended_announcement =
       cache.verified_announcement_count != cache.announcement_count &&

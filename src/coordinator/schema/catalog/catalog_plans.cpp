@@ -1,5 +1,7 @@
 #include "coordinator/schema/catalog/catalog_plans.h"
 
+#include <tuple>
+
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 #include "storage/change_index.h"
@@ -119,11 +121,17 @@ CatalogPlans::CatalogPlans() {
       "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1 "
       "WHERE stored.descriptor < $1");
   select_map_version = plan_text(query + " WHERE database_oid = -4 AND schema = '' AND name = ''");
-  record_lost_invalidation = plan_text(
-      "INSERT INTO tessera_catalog VALUES (-5, '', '', $1) "
-      "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1");
-  select_lost_invalidation =
-      plan_text(query + " WHERE database_oid = -5 AND schema = '' AND name = ''");
+  const auto plan_id_row = [&](int database_oid) {
+    return std::pair(
+        plan_text(
+            fmt::format("INSERT INTO tessera_catalog VALUES ({}, '', '', $1) "
+                        "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1",
+                        database_oid)),
+        plan_text(fmt::format("{} WHERE database_oid = {} AND schema = '' AND name = ''", query,
+                              database_oid)));
+  };
+  std::tie(record_lost_invalidation, select_lost_invalidation) = plan_id_row(-5);
+  std::tie(record_missed_change, select_missed_change) = plan_id_row(-7);
   insert_uncommitted_sequence = plan_text(
       "INSERT INTO tessera_catalog VALUES (-6, $1::int8::text, "
       "$2::int8::text || ' ' || $3::int8::text || ' ' || $4::int8::text, '') "

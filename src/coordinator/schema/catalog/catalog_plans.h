@@ -78,6 +78,9 @@ struct CatalogPlans {
   // The row of catalog/lost_invalidations.h, which has an id ($1) as a decimal number.
   std::shared_ptr<const StatementPlan> record_lost_invalidation;
   std::shared_ptr<const StatementPlan> select_lost_invalidation;
+  // The same for the row of rule 4 in definition_lease.h.
+  std::shared_ptr<const StatementPlan> record_missed_change;
+  std::shared_ptr<const StatementPlan> select_missed_change;
   // The rows of sequences/uncommitted_states.h: a sequence id ($1), and the transaction id ($2),
   // node id ($3) and incarnation ($4) of its creator.
   std::shared_ptr<const StatementPlan> insert_uncommitted_sequence;

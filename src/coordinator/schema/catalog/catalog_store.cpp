@@ -60,6 +60,12 @@ bool is_checked_by_shards(const CatalogKey& key, const DescriptorPtr& entry) {
                : key.is_name() && key.schema.empty() && key.database_oid != 0;
 }
 
+// Implements rule 4 of definition_lease.h. `entry` can be null.
+bool needs_confirmation(const CatalogKey& key, const DescriptorCache::Entry* entry) {
+  return entry != nullptr && !is_checked_by_shards(key, entry->descriptor) &&
+         !(entry->descriptor && entry->descriptor->kind == RelationKind::kSequence);
+}
+
 bool is_leased(const LoopContext& loop, const DescriptorCache::Entry& entry, TimePoint now) {
   return now < entry.expiry_time && !has_announced_definition_change(loop);
 }
@@ -106,6 +112,11 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
   if (const auto change = get_changes().find(key); change != get_changes().end())
     co_return change->second;
   DescriptorCache& cache = loop_.descriptor_cache;
+  if (source == Source::kCache && !is_lease_confirmed(loop_, transaction_)) {
+    if (cache.find_entry(key) == nullptr) cache.import_entry(key);
+    if (needs_confirmation(key, cache.find_entry(key)))
+      co_await confirm_definition_lease(loop_, transaction_);
+  }
   const TimePoint now = loop_.event_loop.get_time();
   if (source == Source::kCache) {
     min_read_time = std::max(min_read_time, table_locks_.get_min_read_time());
@@ -145,6 +156,7 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
 
 Task<std::vector<DescriptorPtr>> CatalogStore::list_overloads(CatalogKey key, Source source) {
   DescriptorCache& cache = loop_.descriptor_cache;
+  if (source == Source::kCache) co_await confirm_definition_lease(loop_, transaction_);
   const TimePoint now = loop_.event_loop.get_time();
   std::vector<uint32_t> oids;
   if (const auto* cached = cache.find_entry(key);

@@ -13,6 +13,11 @@
 //    kDefinitionLeaseDuration from a read of the catalog that has found no such announcement.
 // 3. If a loop does not acknowledge the announcement, the commit waits until the announcement has
 //    been stored for kUncheckedEntryLifetime.
+// 4. A hypervisor can have stopped that loop's clocks, so the commit also follows the write of a
+// new
+//    id. A statement uses a lease only after a read of that id that has started after its arrival:
+//    a confirmation. The statements of a loop share these reads. Sequences are exempt, and so is a
+//    loop whose map shows that the catalog's shard has no majority.
 namespace tessera {
 
 struct SessionContext;
@@ -31,7 +36,15 @@ inline bool has_announced_privilege_change(const LoopContext& loop) {
   return loop.lock_announcements.contains(kPrivilegeListOid);
 }
 
-// Implements rules 1 and 3. Call it directly before the commit.
+inline bool is_lease_confirmed(const LoopContext& loop, const SessionTransaction& transaction) {
+  const CatalogState& state = loop.catalog_state;
+  return state.outage_start_time ||
+         state.completed_confirmation_number >= transaction.get_required_confirmation_number();
+}
+// Waits for a confirmation. A new id ends the lease and empties the cache.
+Task<> confirm_definition_lease(LoopContext& loop, SessionTransaction& transaction);
+
+// Implements rules 1, 3 and 4. Call it directly before the commit.
 Task<> announce_definition_changes(SessionContext& session);
 // Follows the commit of transaction `id`, so that leases are renewed again. Never throws.
 Task<> delete_definition_announcement(SessionContext& session, TransactionId id);
