@@ -59,6 +59,7 @@ class SessionTransaction {
   [[nodiscard]] IsolationLevel get_isolation_level() const;
   // Runs the rest of the client statement under READ COMMITTED.
   void lower_isolation_level() { has_lowered_isolation_level_ = true; }
+  void restore_isolation_level() { has_lowered_isolation_level_ = false; }
   // Whether all statements share one snapshot.
   [[nodiscard]] bool is_repeatable_read() const {
     return get_isolation_level() != IsolationLevel::kReadCommitted;

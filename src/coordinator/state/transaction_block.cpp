@@ -135,6 +135,8 @@ bool TransactionBlock::has_precommit_work() const {
 }
 
 Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
+  // An implicit transaction commits within its last statement.
+  session_.transaction.restore_isolation_level();
   co_await session_.transaction.get_speculation().require_exclusive_locks();
   co_await session_.deferred_events.run_all_events();
   // The functions of a cursor can defer further events, whose triggers can declare further cursors.

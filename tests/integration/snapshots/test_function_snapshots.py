@@ -209,3 +209,22 @@ def test_executed_write_follows_lock_wait_of_arguments(database):
             INSERT INTO report SELECT id, balance FROM accounts WHERE id = 2 RETURNING total""")
     statement = "EXECUTE copy_balance(read_balance(1))"
     check_equal(run_beside_commit(database, lambda: fetch_value(connection, statement)), 130)
+
+
+@pytest.mark.parametrize("level", ["repeatable read", "serializable"])
+def test_deferred_trigger_keeps_snapshot_after_lock_table(database, level):
+    """ISO-2: a final LOCK TABLE does not change the snapshot of its implicit transaction."""
+    connection = database.open_connection()
+    connection.execute(SCHEMA + """
+        CREATE TABLE requests (id int);
+        CREATE FUNCTION copy_balance() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            INSERT INTO report SELECT id, balance FROM accounts WHERE id = 2; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER copy_balance AFTER INSERT ON requests INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION copy_balance()""")
+    old_balance = fetch_value(connection, "SELECT balance FROM accounts WHERE id = 2")
+    connection.execute(f"SET default_transaction_isolation = '{level}'")
+    statements = "INSERT INTO requests VALUES (read_balance(1)); LOCK TABLE requests"
+    sqlstate = run_beside_commit(database, lambda: get_sqlstate(connection, statements))
+    totals = connection.execute("SELECT total FROM report").fetchall()
+    is_refused = level == "serializable" and sqlstate == "40001"
+    check_equal(totals, [] if is_refused else [(old_balance,)])
