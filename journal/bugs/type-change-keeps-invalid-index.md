@@ -14,3 +14,5 @@ index accepted a duplicate. An index on `json`, or with the operator class of an
 **Tests:** `test_type_change_validates_indexes`.
 
 **A regression on the way:** The check first read the stored bound forms, which lack a function's declared volatility, and so refused an `IMMUTABLE` wrapper of `to_char`. It binds the text now. The SQL case `function_dependencies` shows that.
+An independent run then found three changes that PostgreSQL accepts and the check refused, such as `varchar` to `citext` under `varchar_pattern_ops`. Such a key now loses its operator class or its redundant collation.
+A unique index still gives 0A000, because PostgreSQL would keep comparing it as the old type.

@@ -6,7 +6,7 @@
 
 **Cause:** A type change first writes the implicit casts into the text, as PostgreSQL has stored them. It omitted those two forms, and did nothing if the base type was the same.
 
-**Fix:** It covers both forms, and compares the declared types.
+**Fix:** It covers both forms, and compares the declared types. A second run found the same in the results of a simple `CASE`, in rows under `IN` and `IS DISTINCT FROM`, and below any form that is printed as written. Those are covered too.
 
 **Cost:** None.
 

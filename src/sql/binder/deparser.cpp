@@ -241,7 +241,7 @@ class Deparser {
   // Whether `node` compares row constructors without expansions.
   static bool is_row_comparison(const ast::Expression& node) {
     constexpr std::string_view kSymbols[] = {"=", "<>", "<", "<=", ">", ">="};
-    if (node.kind != Syntax::kInList &&
+    if (node.kind != Syntax::kInList && node.kind != Syntax::kIsDistinctFrom &&
         (node.kind != Syntax::kOperator || std::ranges::count(kSymbols, node.text) == 0))
       return false;
     return std::ranges::all_of(node.arguments, [](const ast::Expression& row) {
@@ -255,7 +255,7 @@ class Deparser {
   // Whether `node` compares row constructors, and a pair of their fields needs a qualified
   // operator.
   bool needs_field_comparisons(const ast::Expression& node) {
-    return is_row_comparison(node) &&
+    return node.kind != Syntax::kIsDistinctFrom && is_row_comparison(node) &&
            std::ranges::any_of(node.arguments, [&](const ast::Expression& row) {
              return std::ranges::any_of(row.arguments, [&](const ast::Expression& field) {
                return !get_overload_qualifier(get_type(field).id).empty();
@@ -263,7 +263,7 @@ class Deparser {
            });
   }
 
-  // Prints a simple CASE or an operator on two rows, with the types of the compared values.
+  // Prints a simple CASE or a comparison of rows, with the types of the values.
   Term print_typed_comparisons(const ast::Expression& node) {
     std::map<const ast::Expression*, std::string> texts;
     const auto add_operands = [&](std::string_view symbol, const ast::Expression& left,
@@ -277,12 +277,23 @@ class Deparser {
     };
     const std::vector<ast::Expression>& arguments = node.arguments;
     if (node.kind == Syntax::kSimpleCase) {
-      for (size_t index = 1; index + 1 < arguments.size(); index += 2)
+      const TypeId type = get_type(node).id;
+      const auto add_result = [&](const ast::Expression& result) {
+        texts[&result] = '(' + print_as(result, type).text + ')';
+      };
+      for (size_t index = 1; index + 1 < arguments.size(); index += 2) {
         add_operands("=", arguments[0], arguments[index], /*includes_left=*/false);
+        add_result(arguments[index + 1]);
+      }
+      add_result(arguments.back());
     } else {
-      for (size_t index = 0; index < arguments[0].arguments.size(); ++index) {
-        add_operands(node.text, arguments[0].arguments[index], arguments[1].arguments.at(index),
-                     /*includes_left=*/true);
+      const std::string symbol = node.kind == Syntax::kOperator ? node.text : "=";
+      for (const ast::Expression& row : std::span(arguments).subspan(1)) {
+        for (size_t index = 0; index < row.arguments.size(); ++index) {
+          // The rows of a list can give one left field different types.
+          add_operands(symbol, arguments[0].arguments.at(index), row.arguments[index],
+                       /*includes_left=*/arguments.size() == 2);
+        }
       }
     }
     return print_verbatim(node, texts);
@@ -405,7 +416,15 @@ class Deparser {
       if (&node == &expression) return std::string();
       if (const auto text = operand_texts.find(&node); text != operand_texts.end())
         return text->second;
-      return node.kind == Syntax::kCast || can_need_qualifier(node) || find_stored_function(node)
+      constexpr Syntax kTypedKinds[] = {
+          Syntax::kOperator,        Syntax::kFunction,   Syntax::kInList,
+          Syntax::kArrayComparison, Syntax::kBetween,    Syntax::kIsDistinctFrom,
+          Syntax::kSearchedCase,    Syntax::kSimpleCase, Syntax::kCoalesce,
+          Syntax::kGreatest,        Syntax::kLeast};
+      const bool is_typed =
+          options_.has_typed_comparisons && std::ranges::count(kTypedKinds, node.kind) > 0;
+      return is_typed || node.kind == Syntax::kCast || can_need_qualifier(node) ||
+                     find_stored_function(node)
                  ? '(' + print_term(node).text + ')'
                  : "";
     };
@@ -445,8 +464,7 @@ class Deparser {
     const std::vector<ast::Expression>& arguments = expression.arguments;
     if (needs_field_comparisons(expression)) return print_row_comparison(expression);
     if (options_.has_typed_comparisons &&
-        (expression.kind == Syntax::kSimpleCase ||
-         (expression.kind == Syntax::kOperator && is_row_comparison(expression)))) {
+        (expression.kind == Syntax::kSimpleCase || is_row_comparison(expression))) {
       return print_typed_comparisons(expression);
     }
     if (std::ranges::count(arguments, Syntax::kRow, &ast::Expression::kind) > 0) {

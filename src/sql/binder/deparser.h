@@ -25,7 +25,8 @@ struct DeparseOptions {
   std::function<std::string(std::string_view)> format_extension_qualifier;
   // The expression is a WHEN clause, over the rows "old" and "new".
   bool is_trigger_condition = false;
-  // Also prints the implicit casts in comparisons of rows, and of the values of a simple CASE.
+  // Also prints the implicit casts in comparisons of rows, in a simple CASE, and in the operands
+  // of the other forms that are printed as they were written.
   bool has_typed_comparisons = false;
 };
 

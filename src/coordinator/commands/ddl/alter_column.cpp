@@ -12,6 +12,7 @@
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/index_definition.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/table_definition.h"
@@ -66,13 +67,30 @@ bool uses_column(const IndexDescriptor& index, uint32_t column_index) {
          has_expression_on(index, column_index);
 }
 
-// The keys over `column_index` then use the default operator class of its new type.
-void clear_default_operator_classes(RelationDescriptor& table, uint32_t column_index) {
+// Whether PostgreSQL compares values of `type` as those of another type under `operator_class`.
+bool has_foreign_comparison(std::string_view operator_class, TypeId type) {
+  if (type == TypeId::kCitext) return !operator_class.starts_with("citext_");
+  return (type == TypeId::kText || type == TypeId::kVarchar) &&
+         operator_class.starts_with("bpchar_");
+}
+
+// Lets the keys over `column_index` use the operator class and collation of `new_type`, if they
+// only repeat the defaults of the old type. So does a key with a foreign comparison in an index
+// that is not unique, which decides no result.
+void clear_default_key_options(RelationDescriptor& table, uint32_t column_index, TypeId new_type) {
+  const DataType old_type = table.columns[column_index].type;
   for (IndexDescriptor& index : table.indexes) {
     for (IndexKey& key : index.keys) {
-      if ((key.column == column_index || mentions_column(key.expression, column_index)) &&
-          !key.operator_class.ends_with("_pattern_ops")) {
+      const bool is_column = key.column == column_index;
+      if (!is_column && !mentions_column(key.expression, column_index)) continue;
+      if (!key.operator_class.ends_with("_pattern_ops") ||
+          (is_column && !index.is_unique && has_foreign_comparison(key.operator_class, new_type))) {
         key.operator_class.clear();
+      }
+      if (is_column && !key.collation.empty() &&
+          (!is_collatable_type(old_type.id) ||
+           bind_collation(key.collation, old_type) == old_type.collation)) {
+        key.collation.clear();
       }
     }
   }
@@ -286,7 +304,7 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
   add_named_type_reference(column.type, table_);
   if (type.get_declared_type() != column.type.get_declared_type()) {
     add_explicit_casts(table_, *stored_, index, context);
-    clear_default_operator_classes(table_, index);
+    clear_default_key_options(table_, index, type.id);
   }
   const bool keeps_values =
       !conversion || is_plain_conversion(*conversion, column.name, type, context);

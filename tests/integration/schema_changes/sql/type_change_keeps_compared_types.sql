@@ -22,3 +22,16 @@ INSERT INTO seats (id) VALUES (9);
 INSERT INTO seats (id) VALUES (7);
 INSERT INTO seats (id, label) VALUES (4, 'x');
 INSERT INTO seats (id) VALUES (8) RETURNING id;
+CREATE TABLE payments (kind text, amount numeric, CHECK (CASE kind WHEN 'split' THEN amount / 2 > 1 ELSE true END),
+  CHECK (CASE kind WHEN 'split' THEN amount ELSE 4 END / 2 > 1), CHECK (nullif(amount / 2, 1) IS NOT NULL), CHECK (CASE amount / 2 WHEN 1 THEN false END));
+ALTER TABLE payments ALTER amount TYPE int;
+INSERT INTO payments VALUES ('split', 3) RETURNING amount;
+INSERT INTO payments VALUES ('split', 2) RETURNING amount;
+CREATE TABLE tags (name text, level int, CHECK ((name, level) IN (('a', 1), ('b', 1))));
+ALTER TABLE tags ALTER name TYPE citext;
+INSERT INTO tags VALUES ('A', 1) RETURNING name;
+INSERT INTO tags VALUES ('b', 1) RETURNING name;
+CREATE TABLE labels (name text, level int, CHECK ((name, level) IS DISTINCT FROM ('a', 1)));
+ALTER TABLE labels ALTER name TYPE citext;
+INSERT INTO labels VALUES ('A', 1) RETURNING name;
+INSERT INTO labels VALUES ('a', 1) RETURNING name;
