@@ -8,9 +8,11 @@
 
 **Fix:** While a slot exists, the [leading clock](../change-stream.md#commit-order) replaces a worker's wall clock. The controller publishes an estimate only after all primaries have reported again.
 Waiting until it counts a primary as dead would be too late. No commit waits for this.
+A worker without replicas, and one that restarted with a faster clock, still inverted the simulation's feed. So the controller also tells the workers that a slot exists, and a worker reports no clock before its first map.
 
 **Cost:** Commit times follow a step about two heartbeats later, and not at all while a primary or all controllers are unreachable.
 
 **Limit:** A step reaches the workers in separate messages. A partition that starts between them still divides the clocks, and so the step must have preceded it by a few heartbeats.
+A controller that becomes the leader during the partition knows no leading clock, so a worker that then restarts uses its own. Both cases are from reasoning.
 
 **Tests:** `IsolatedMajority.*`, and `test_isolated_majority_inverts_commits[True]`. The tests of announcements now advance a hybrid clock directly, because a wall clock no longer does.

@@ -437,6 +437,7 @@ class Controller::Service {
     monitor_.record_heartbeat(heartbeat, connection_id);
     leading_clock_.record_heartbeat(heartbeat, loop_.get_time());
     response.set_leading_time(leading_clock_.get_leading_time(loop_.get_time()));
+    response.set_has_change_consumers(leading_clock_.has_change_consumers());
     if (registration == RegistrationStatus::kRegistered && !is_outdated &&
         !abandoned_worker_ids_.contains(heartbeat.node().id())) {
       monitor_.get_term_reports().record_heartbeat(heartbeat);

@@ -16,12 +16,17 @@ class LeadingClockTracker {
     NodeClock& clock = clocks_[heartbeat.node().id()];
     clock.filter.record_sample(heartbeat.wall_time(), now);
     clock.report_time = now;
+    if (!heartbeat.is_starting()) clock.has_change_consumers = heartbeat.has_horizon_limit();
   }
 
   // A primary that is cut off cannot follow a step of the leading clock, so an estimate is
   // published only after all primaries have reported again. Until its first one, this controller
   // publishes nothing, and the workers keep what they have learned from an earlier leader.
   void update_offset(const ClusterState& state, TimePoint now) {
+    has_change_consumers_ = std::ranges::any_of(state.shards, [this](const auto& shard) {
+      const auto clock = clocks_.find(shard.primary());
+      return clock != clocks_.end() && clock->second.has_change_consumers;
+    });
     Duration maximum = Duration::min();
     for (const proto::ClusterShardRecord& shard : state.shards) {
       const auto clock = clocks_.find(shard.primary());
@@ -36,6 +41,8 @@ class LeadingClockTracker {
     estimate_time_ = now;
   }
 
+  // A worker that is starting or has no replica knows of no slot, but its clock reaches the others.
+  [[nodiscard]] bool has_change_consumers() const { return has_change_consumers_; }
   // Returns 0 if it is unknown.
   [[nodiscard]] Timestamp get_leading_time(TimePoint now) const {
     return apply_clock_offset(offset_, now);
@@ -45,11 +52,13 @@ class LeadingClockTracker {
   struct NodeClock {
     ClockOffsetFilter filter;
     TimePoint report_time;
+    bool has_change_consumers = false;
   };
 
   std::map<NodeId, NodeClock> clocks_;
   Duration estimated_offset_ = Duration::min();
   TimePoint estimate_time_ = TimePoint::min();
+  bool has_change_consumers_ = false;
   Duration offset_ = Duration::min();
 };
 

@@ -199,6 +199,7 @@ class HeartbeatClient final : public ClusterClient {
   [[nodiscard]] Timestamp get_vacuum_horizon() const override { return vacuum_horizon_; }
   [[nodiscard]] Timestamp get_min_clock_timestamp() const override { return min_clock_timestamp_; }
   [[nodiscard]] Duration get_leading_clock_offset() const override { return leading_clock_offset_; }
+  [[nodiscard]] bool has_change_consumers() const override { return has_change_consumers_; }
   [[nodiscard]] uint64_t get_max_known_id_block() const override { return max_known_id_block_; }
 
  private:
@@ -457,6 +458,7 @@ class HeartbeatClient final : public ClusterClient {
     if (response.leading_time() != 0) {
       leading_clock_.record_sample(response.leading_time(), loop_.get_time());
       leading_clock_offset_ = leading_clock_.get_offset();
+      has_change_consumers_ = response.has_change_consumers();
     }
     max_known_id_block_ = std::max(max_known_id_block_.load(), response.max_id_block());
     if (response.has_delta()) receive_delta(response.delta());
@@ -583,6 +585,7 @@ class HeartbeatClient final : public ClusterClient {
   std::atomic<Timestamp> min_clock_timestamp_ = 0;
   ClockOffsetFilter leading_clock_;
   std::atomic<Duration> leading_clock_offset_ = Duration::min();
+  std::atomic<bool> has_change_consumers_ = false;
 
   proto::ClusterNodeRecord node_;
   uint64_t replaced_incarnation_ = 0;

@@ -137,6 +137,8 @@ class ClusterClient {
   [[nodiscard]] virtual Timestamp get_min_clock_timestamp() const = 0;
   // Returns ClockOffsetFilter::get_offset for the leading clock. Thread-safe.
   [[nodiscard]] virtual Duration get_leading_clock_offset() const = 0;
+  // As in the last NodeHeartbeatResponse. Thread-safe.
+  [[nodiscard]] virtual bool has_change_consumers() const = 0;
   // Returns the highest id block that the controller knows of. Thread-safe.
   [[nodiscard]] virtual uint64_t get_max_known_id_block() const = 0;
 };

@@ -82,9 +82,11 @@ Task<> ParticipantService::send_result(Task<Response> task, RpcCaller caller) {
   }
 }
 
-void ParticipantService::fill_report(LoopReport& report) {
+void ParticipantService::fill_report(LoopReport& report, bool has_map) {
   report.max_id_block = std::max(report.max_id_block, shards_.get_max_id_block());
-  report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
+  // Without a map, no request has a snapshot, and the clock cannot follow the leading one yet.
+  if (has_map)
+    report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
   const ShardEnvironment& environment = shards_.get_environment();
   // A starting worker does not know yet whether its replicas have a change index.
   report.horizon_limit = report.is_starting

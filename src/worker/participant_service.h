@@ -17,7 +17,7 @@ class ParticipantService {
                      Duration decision_retention);
 
   ShardSet& get_shards() { return shards_; }
-  void fill_report(LoopReport& report);
+  void fill_report(LoopReport& report, bool has_map);
 
  private:
   // Registers `method` as the handler of `Request`. Its result or SqlError is the response.

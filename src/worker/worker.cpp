@@ -50,19 +50,26 @@ struct Worker::Components {
   std::unique_ptr<ReplicationService> replication;
   std::unique_ptr<TimeLeaseService> time_leases;
 
-  void fill_report(size_t loop_index, LoopReport& report) {
-    loops[loop_index].clock.observe_timestamp(cluster_client->get_min_clock_timestamp());
+  void update_leading_clock(size_t loop_index) {
     const ChangeRetention& retention =
         loops[loop_index].participant.get_shards().get_environment().change_retention;
     loops[loop_index].clock.set_leading_clock_offset(
-        retention.has_consumers() ? cluster_client->get_leading_clock_offset() : Duration::min());
+        retention.has_consumers() || cluster_client->has_change_consumers()
+            ? cluster_client->get_leading_clock_offset()
+            : Duration::min());
+  }
+
+  void fill_report(size_t loop_index, LoopReport& report) {
+    loops[loop_index].clock.observe_timestamp(cluster_client->get_min_clock_timestamp());
+    update_leading_clock(loop_index);
     replication->fill_report(loop_index, report);
     report.previous_first_segment_id = restart_proof->get_previous_first_segment_id();
     report.previous_frame_count = restart_proof->get_previous_frame_count();
     report.reserved_byte_count = key_value_store.get_compaction_space();
     if (const Duration stall = key_value_store.get_read_stall_duration(); stall >= kMinReadStall)
       report.sync_delay = std::max(report.sync_delay, stall);
-    loops[loop_index].participant.fill_report(report);
+    loops[loop_index].participant.fill_report(report,
+                                              cluster_client->get_view(loop_index).has_map());
     storage->get_store(loop_index)
         .raise_garbage_collection_horizon(cluster_client->get_garbage_collection_horizon());
     storage->get_store(loop_index).get_transaction_memory().resize_caches();
@@ -87,6 +94,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     WorkerLoop& loop = parts.loops.emplace_back(
         rpc_node, cluster_view, store, parts.timestamp_floor, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
+    cluster_view.add_listener([&parts, index] { parts.update_leading_clock(index); });
     register_change_service(rpc_node, cluster_view, loop.participant.get_shards());
     register_announcement_handler(rpc_node, parts.timestamp_floor,
                                   [&loop] { return loop.clock.get_leading_time(); });

@@ -301,6 +301,23 @@ TEST_F(IsolatedMajority, CommitFollowsOneAfterAClockStepInThePartition) {
   expect_ordered_commits();
 }
 
+TEST_F(IsolatedMajority, CommitFollowsOneAfterAClockStepOfAWorkerWithoutReplicas) {
+  cluster_.add_worker();
+  simulator_.run_for(10s);
+  start_partition();
+  cluster_.workers.back().process.shift_wall_clock(1h);
+  expect_ordered_commits();
+}
+
+TEST_F(IsolatedMajority, CommitFollowsOneAfterARestartWithAFasterClock) {
+  simulator_.run_for(10s);
+  start_partition();
+  connected_->primary->crash_process();
+  connected_->primary->shift_wall_clock(1h);
+  connected_->primary->restart_process();
+  expect_ordered_commits();
+}
+
 TEST_F(IsolatedMajority, CommitFollowsOneFromACorrectedClock) {
   shift_wall_clock(1h);
   shift_wall_clock(-1h);
