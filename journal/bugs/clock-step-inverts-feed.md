@@ -12,7 +12,8 @@ A worker without replicas, and one that restarted with a faster clock, still inv
 
 **Cost:** Commit times follow a step about two heartbeats later, and not at all while a primary or all controllers are unreachable.
 
-**Limit:** A step reaches the workers in separate messages. A partition that starts between them still divides the clocks, and so the step must have preceded it by a few heartbeats.
-A controller that becomes the leader during the partition knows no leading clock, so a worker that then restarts uses its own. Both cases are from reasoning.
+**Still open:** A step reaches the workers in separate messages, and a partition that starts between them divides the clocks. One of eight delays from 0.1 to 0.5 s failed on real processes (`[late_partition]`).
+An attempt limited each rise to 400 ms. The leading clock then fell behind a step of all wall clocks, and `ChangeStream.PausedCoordinatorInvalidatesNoSlotThatHasAdvanced` lost its slot.
+A controller that becomes the leader during the partition knows no leading clock, so a worker that then restarts uses its own. That case is from reasoning.
 
 **Tests:** `IsolatedMajority.*`, and `test_isolated_majority_inverts_commits[True]`. The tests of announcements now advance a hybrid clock directly, because a wall clock no longer does.

@@ -1,6 +1,7 @@
 """A slot has the order of real time, although wall clocks differ and nodes fail."""
 
 import itertools
+import time
 
 import pytest
 
@@ -8,7 +9,7 @@ from harness.placements import find_keys, read_replica_roles
 from harness.preload import (
     build_clock_environment, build_clock_fault_environment, set_clock_offsets,
 )
-from harness.promises import check_equal, check_promise
+from harness.promises import check_equal, check_promise, intermittent_bug
 from harness.session import Session, retry_query
 from harness.statements import receive_sqlstate, send_statement
 from integration.logical_replication.consumer import SCHEMA, Consumer
@@ -37,9 +38,14 @@ def test_acknowledged_commits_keep_their_order(start_cluster, tmp_path, killed_n
 
 @pytest.mark.exclusive
 @pytest.mark.namespaces
-@pytest.mark.parametrize("steps_in_partition", [False, True])
+@pytest.mark.parametrize("steps_in_partition, partition_delay_seconds", [
+    pytest.param(False, 0, id="False"),
+    pytest.param(True, 0, id="True"),
+    pytest.param(True, 0.45, id="late_partition", marks=intermittent_bug),
+])
 def test_isolated_majority_inverts_commits(
-        start_partitioned_cluster, tmp_path, monkeypatch, steps_in_partition):
+        start_partitioned_cluster, tmp_path, monkeypatch, steps_in_partition,
+        partition_delay_seconds):
     """FEED-2: a commit beyond a partition follows an earlier one from a faster clock."""
     set_clock_offsets(tmp_path, "worker-1", wall_offset=0 if steps_in_partition else 600 * 10**9)
     for name, value in build_clock_fault_environment(tmp_path).items():
@@ -59,6 +65,9 @@ def test_isolated_majority_inverts_commits(
     consumer = Consumer(cluster)
     consumer.create_slot()
     isolated_names = [*replicas[isolated_shard], "coordinator-2"]
+    if partition_delay_seconds:
+        set_clock_offsets(tmp_path, "worker-1", wall_offset=600 * 10**9)
+        time.sleep(partition_delay_seconds)
     cluster.block_links(
         isolated_names, [name for name in cluster.list_nodes() if name not in isolated_names])
     set_clock_offsets(tmp_path, "worker-1", wall_offset=600 * 10**9)
