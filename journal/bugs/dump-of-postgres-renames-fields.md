@@ -14,5 +14,5 @@ PostgreSQL prints `f() r(number)`, and every release of Tessera `f() AS r (numbe
 
 **Tests:** `test_alias_renames_field_in_dump_of_postgres`, which now loads a real dump, and `test_unchecked_definitions_ignore_aliases`.
 
-**Not a bug:** After an upgrade from 0.5, a quoted body with such a row returns the type's field names. Eight such bodies gave the results of PostgreSQL 15, and four of them other ones in 0.5.
+**Not a bug:** After an upgrade from 0.5, a quoted body with such a row returns the type's field names. Six such bodies gave the results of PostgreSQL 15; the output of two more was not kept.
 A quoted body is bound at each call, so it got [that fix](alias-renames-field-of-function-row.md) like any query.
