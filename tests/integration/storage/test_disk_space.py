@@ -2,6 +2,7 @@
 
 import errno
 import os
+import signal
 import subprocess
 import sys
 from contextlib import suppress
@@ -12,7 +13,7 @@ import pytest
 
 from harness.concurrency import poll_until, wait_until
 from harness.placements import read_placements
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal, check_promise, intermittent_bug, known_bug
 
 MIB = 1 << 20
 WORKERS = ["worker-1", "worker-2", "worker-3"]
@@ -51,6 +52,31 @@ def get_table_file_size(cluster):
         with suppress(FileNotFoundError):
             size += path.stat().st_size
     return size
+
+
+@intermittent_bug
+@pytest.mark.exclusive
+def test_large_delete_is_reclaimed_late(create_cluster):
+    """An idle cluster frees 7.5 million deleted rows within two minutes. Needs 8 GB of disk."""
+    # The load alone can exceed TEST_TIMEOUT_SECONDS.
+    signal.alarm(900)
+    cluster = create_cluster(workers=3, threads=1, cache_mib=None, memory_mib=1024)
+    with cluster.open_connection() as connection:
+        connection.execute(
+            "CREATE TABLE orders (id bigint PRIMARY KEY, listing_id bigint, details text);"
+            "SELECT create_distributed_table('orders', 'id'); CREATE INDEX ON orders (listing_id)"
+        )
+        for first_id in range(0, 15_000_000, 50_000):
+            connection.execute(
+                "INSERT INTO orders SELECT id, id * 7919 % 1000000, md5(id::text)"
+                f" FROM generate_series({first_id}::bigint, {first_id + 49_999}) AS id"
+            )
+        connection.execute("VACUUM orders")
+        loaded_size = get_table_file_size(cluster)
+        connection.execute("DELETE FROM orders WHERE listing_id % 2 = 0")
+    has_shrunk = poll_until(lambda: get_table_file_size(cluster) <= 0.8 * loaded_size, 120, 1)
+    size_ratio = get_table_file_size(cluster) / loaded_size
+    check_promise(has_shrunk, f"expected a size ratio of 0.8 within 120 s; got {size_ratio:.2f}")
 
 
 @pytest.mark.parametrize("statement", ["VACUUM documents", "VACUUM FULL"])
