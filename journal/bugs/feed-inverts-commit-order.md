@@ -14,4 +14,4 @@ error it had caught.
 **Cost:** While a slot exists, a commit takes one more round trip, with one message to each node for a batch of commits.
 
 **Tests:** `test_acknowledged_commits_keep_their_order`, `test_subscriber_follows_random_migrations`,
-`ChangeStream.CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker`.
+`ChangeStream/ClockStep.CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker`.

@@ -14,4 +14,4 @@ the commit waits until the missing workers' clocks have passed its timestamp ([d
 **Cost:** While a slot exists and both a worker and a coordinator are unreachable, a commit waits for that worker's clock skew plus 20 ms,
 or until the controller declares the worker dead. Without a measurement of its clock, the wait is at most 5 s.
 
-**Tests:** `ChangeStream.CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator`.
+**Tests:** `ChangeStream/ClockStep.CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator`.

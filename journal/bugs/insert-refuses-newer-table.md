@@ -10,7 +10,7 @@
 34 statements on five tables, each also distributed, gave PostgreSQL's result or 40001.
 
 **Open:** Other writes, and an `INSERT` into a table with a trigger, a foreign key, or a global or further unique index, because their checks can use a cursor, which hides the stored rows
-(`test_repeatable_read_upserts_into_newer_table`). A read also gives 40001 once the inserting transaction has spilled on that shard.
+(`test_repeatable_read_inserts_into_newer_table`). A read also gives 40001 once the inserting transaction has spilled on that shard.
 
 **Cost:** A locking request can have `empty_relation_ids`.
 

@@ -14,4 +14,4 @@ measurement ([design](../change-stream.md#commit-order)).
 **Still open:** A clock that steps forward during the partition. Also, as before, timestamps stay ahead after a clock is corrected, and a commit then
 waits for an unreachable worker that no controller has declared dead (`test_corrected_clock_blocks_commits`). A shorter wait could invert commits.
 
-**Tests:** `ChangeStream.CommitOfAnIsolatedMajorityFollowsOneFromAFasterClock`, and `test_isolated_majority_inverts_commits`.
+**Tests:** `IsolatedMajority.CommitFollowsOneFromAFasterClock`, and `test_isolated_majority_inverts_commits`.

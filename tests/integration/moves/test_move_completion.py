@@ -150,11 +150,11 @@ def test_overlapping_long_transactions_prevent_failback(start_cluster):
 
 @pytest.mark.exclusive
 @pytest.mark.parametrize(
-    "earlier_statement",
-    ["SELECT 1", pytest.param("INSERT INTO events VALUES (0)", marks=known_bug)],
-    ids=["first_write", "later_write"],
+    "earlier_statements",
+    ["", "BEGIN; SELECT 1", pytest.param("BEGIN; INSERT INTO events VALUES (0)", marks=known_bug)],
+    ids=["autocommit", "first_write", "later_write"],
 )
-def test_row_lock_wait_prevents_failback(start_cluster, earlier_statement):
+def test_row_lock_wait_prevents_failback(start_cluster, earlier_statements):
     """REP-5: a primary returns while a transaction waits for a row lock of an idle one."""
     cluster = start_cluster(shards=1, workers=3, memory_mib=256)
     connection, holder, waiter = (cluster.open_connection() for _ in range(3))
@@ -163,8 +163,9 @@ def test_row_lock_wait_prevents_failback(start_cluster, earlier_statement):
     cluster.kill_nodes(primary)
     assert poll_until(lambda: try_statement(connection, "DELETE FROM events") is None, 30)
     holder.execute("BEGIN; INSERT INTO events VALUES (2)")
-    waiter.execute(f"BEGIN; {earlier_statement}")
-    insertion = start_thread(try_statement, waiter, "INSERT INTO events VALUES (1), (2); COMMIT")
+    waiter.execute(earlier_statements)
+    statement = "INSERT INTO events VALUES (1), (2)" + ("; COMMIT" if earlier_statements else "")
+    insertion = start_thread(try_statement, waiter, statement)
     cluster.start_node(primary)
     has_returned = poll_until(
         lambda: read_placements(connection)[0][0] == primary, FAILBACK_TIMEOUT_SECONDS

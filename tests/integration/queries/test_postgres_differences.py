@@ -210,12 +210,12 @@ def test_repeatable_read_writes_newer_table(check_last_result, statement, expect
     )
 
 
-@known_bug
-def test_repeatable_read_upserts_into_newer_table(check_last_result):
+@pytest.mark.parametrize("clause", ["", pytest.param("ON CONFLICT DO NOTHING", marks=known_bug)])
+def test_repeatable_read_inserts_into_newer_table(check_last_result, clause):
     check_last_result(
         START_SNAPSHOT,
         InOtherSession("CREATE TABLE orders (id int PRIMARY KEY)"),
-        "INSERT INTO orders VALUES (1) ON CONFLICT DO NOTHING",
+        f"INSERT INTO orders VALUES (1) {clause}",
         expected=[],
     )
 

@@ -213,6 +213,7 @@ def test_running_statement_blocks_revoke(start_cluster):
     client.execute("ALTER ROLE CURRENT_USER SET work_mem = 100")
     send_statement(client, "SELECT pg_sleep(60)")
     check_equal(run_statement(superuser, "REVOKE readers FROM client"), "ok")
+    check_equal(run_statement(superuser, "ALTER ROLE client NOINHERIT"), "ok")
     client.cancel()
 
 

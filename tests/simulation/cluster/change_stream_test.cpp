@@ -63,20 +63,6 @@ class ChangeStream : public testing::Test {
     expect_equal_copy();
     EXPECT_EQ(subscriber_.transaction_count, 2);
   }
-  // `query`, unless it is empty, runs before each commit.
-  void expect_commits_within_two_rounds(const std::string& query) {
-    subscriber_.is_paused = true;
-    simulator_.run_for(10s);
-    advance_hybrid_clock(*first_.primary, 1h);
-    subscriber_.is_paused = false;
-    for (int count = 1; count <= 30; ++count) {
-      if (!query.empty()) run_statement(query);
-      run_statement(make_deposit(first_));
-      ASSERT_TRUE(
-          simulator_.run_until([&] { return subscriber_.transaction_count == count; }, 250ms));
-    }
-    expect_equal_copy();
-  }
 
   ScenarioCluster cluster_{
       {.worker_count = 7, .spill = {.shard_memory_size = 2000, .batch_row_count = 1}}};
@@ -87,12 +73,40 @@ class ChangeStream : public testing::Test {
   const ScenarioCluster::Account& second_ = cluster_.find_remote_account(first_);
 };
 
-TEST_F(ChangeStream, CommitArrivesWithinTwoRoundsDespiteAWallClockThatIsAhead) {
+// The parameter is whether a worker's wall clock steps. Otherwise only its hybrid clock does.
+class ClockStep : public ChangeStream, public testing::WithParamInterface<bool> {
+ protected:
+  void advance_clock(SimulatedProcess& worker, Duration offset) {
+    if (GetParam()) {
+      worker.shift_wall_clock(offset);
+    } else {
+      advance_hybrid_clock(worker, offset);
+    }
+  }
+  // `query`, unless it is empty, runs before each commit.
+  void expect_commits_within_two_rounds(const std::string& query) {
+    subscriber_.is_paused = true;
+    simulator_.run_for(10s);
+    advance_clock(*first_.primary, 1h);
+    subscriber_.is_paused = false;
+    for (int count = 1; count <= 30; ++count) {
+      if (!query.empty()) run_statement(query);
+      run_statement(make_deposit(first_));
+      ASSERT_TRUE(
+          simulator_.run_until([&] { return subscriber_.transaction_count == count; }, 250ms));
+    }
+    expect_equal_copy();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ChangeStream, ClockStep, testing::Bool());
+
+TEST_P(ClockStep, CommitArrivesWithinTwoRoundsDespiteAWallClockThatIsAhead) {
   expect_commits_within_two_rounds(/*query=*/"");
 }
 
 // The queries request time leases, which expire during the pause and start again during the loop.
-TEST_F(ChangeStream, CommitArrivesWithinTwoRoundsUnderTimeLeases) {
+TEST_P(ClockStep, CommitArrivesWithinTwoRoundsUnderTimeLeases) {
   const auto& clock_snapshots = get_counter("snapshots_total", "", {{"source", "clock"}});
   const std::string query = "SELECT sum(balance) FROM accounts";
   run_statement("SET tessera.clock_snapshots = on");
@@ -209,7 +223,7 @@ TEST_F(ChangeStream, UnpublishedRowsNeedNoPages) {
   expect_equal_copy();
 }
 
-TEST_F(ChangeStream, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
+TEST_P(ClockStep, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
   SqlClient other_client(cluster_.coordinators[1]);
@@ -222,7 +236,7 @@ TEST_F(ChangeStream, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
   ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(*second)), "0");
   crash_controllers();
   simulator_.partition_processes(cluster_.coordinators[0].process, *second->primary);
-  advance_hybrid_clock(*first_.primary, 1h);
+  advance_clock(*first_.primary, 1h);
   const auto start_time = client_.get_loop().get_time();
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
   EXPECT_LT(client_.get_loop().get_time() - start_time, 100ms);
@@ -230,7 +244,7 @@ TEST_F(ChangeStream, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
   expect_first_deposit_before_second();
 }
 
-TEST_F(ChangeStream, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator) {
+TEST_P(ClockStep, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator) {
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
   SqlClient other_client(cluster_.coordinators[1]);
@@ -240,7 +254,7 @@ TEST_F(ChangeStream, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator
   crash_controllers();
   for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process})
     simulator_.partition_processes(cluster_.coordinators[0].process, *process);
-  advance_hybrid_clock(*first_.primary, 3s);
+  advance_clock(*first_.primary, 3s);
   const auto start_time = client_.get_loop().get_time();
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
   EXPECT_LT(client_.get_loop().get_time() - start_time, 4s);
@@ -391,10 +405,10 @@ TEST_F(ChangeStream, PausedCoordinatorInvalidatesNoSlotThatHasAdvanced) {
   simulator_.crash_all_processes();
 }
 
-TEST_F(ChangeStream, CommitFollowsOneFromBeforeTheRestartOfItsWorkerAndCoordinator) {
+TEST_P(ClockStep, CommitFollowsOneFromBeforeTheRestartOfItsWorkerAndCoordinator) {
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
-  advance_hybrid_clock(*first_.primary, 1h);
+  advance_clock(*first_.primary, 1h);
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
   for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process}) {
     process->crash_process();
@@ -405,6 +419,18 @@ TEST_F(ChangeStream, CommitFollowsOneFromBeforeTheRestartOfItsWorkerAndCoordinat
   simulator_.run_task(other_client.get_loop(),
                       other_client.execute_with_retries(make_deposit(second_)));
   expect_first_deposit_before_second();
+}
+
+TEST_F(ChangeStream, SlotCreationTakesFewRoundsDespiteAWallClockThatIsAhead) {
+  subscriber_.is_paused = true;
+  run_statement("CREATE TABLE others (id int)");
+  crash_controllers();
+  first_.primary->shift_wall_clock(1h);
+  Subscriber other_subscriber(cluster_, "others");
+  const Duration start_time = simulator_.get_elapsed_time();
+  simulator_.run_task(client_.get_loop(), other_subscriber.start_subscription(client_));
+  EXPECT_LT(simulator_.get_elapsed_time() - start_time, 1s);
+  simulator_.crash_all_processes();
 }
 
 Task<> start_subscription(Subscriber& subscriber, SqlClient& client, bool& has_started) {
