@@ -8,7 +8,7 @@
 
 **Fix:** With `tessera.legacy_dump`, a new view or unquoted body is bound with those types. `tessera restore` sets it for formats up to 3. Of 17 views and bodies, 16 then had the results of 0.5, as after an upgrade.
 
-**Open:** The other view calls both overloads, and passes the field directly to one. Its stored text is resolved among both at each use, also after an upgrade (`test_legacy_view_calls_both_overloads`).
+The other view [calls both overloads](view-of-0-5-calls-both-overloads.md).
 
 **Cost:** A new setting, which the user of `psql` must set for a dump of 0.5.
 

@@ -31,7 +31,7 @@ void add_referenced_routines(const BindingContext& context, const RelationDescri
                        : std::make_shared<RelationDescriptor>(
                              decode_relation_descriptor(reference.encoded_routine));
     if (has_function_name(*routine, call.text) &&
-        (call.qualifier.empty() || call.qualifier == routine->schema))
+        (call.qualifier.empty() || has_function_qualifier(*routine, call.qualifier)))
       routines.push_back(std::move(routine));
   }
 }
@@ -53,7 +53,7 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
        call.qualifier.empty() ? context.search_path : std::span(&call.qualifier, 1)) {
     for (const auto& entry : context.tables) {
       if (entry && entry->kind == RelationKind::kRoutine && has_function_name(*entry, call.text) &&
-          (entry->schema == schema ||
+          (has_function_qualifier(*entry, schema) ||
            (call.qualifier == kTemporarySchemaAlias && is_temporary_schema(entry->schema))) &&
           std::ranges::count(routines, entry->oid, &RelationDescriptor::oid) == 0)
         routines.push_back(entry);

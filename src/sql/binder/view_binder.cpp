@@ -208,7 +208,9 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
 }
 
 ast::SelectStatement parse_view_query(const RelationDescriptor& view) {
-  return parse_query_text(expand_stored_text(view, view.get_view().query));
+  return parse_query_text(expand_stored_text(view, view.get_view().query, [&](uint32_t oid) {
+    return format_pinned_function_name(view, oid);
+  }));
 }
 
 ast::SelectStatement parse_query_text(std::string_view text) {

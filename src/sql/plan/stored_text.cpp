@@ -70,11 +70,16 @@ std::string expand_labels(const RelationDescriptor& owner, const Placeholder& pl
 }
 
 // The schema is omitted only if `visible_name` does so, and no built-in function has the name.
+std::string format_pinned_qualifier(uint32_t oid) {
+  return quote_identifier(format_exact_function_name(oid)) + '.';
+}
+
 std::string expand_function_name(const RelationDescriptor& owner, const Placeholder& placeholder,
                                  std::string visible_name) {
   const auto reference = std::ranges::find(owner.references, placeholder.id, &ObjectReference::oid);
   if (reference == owner.references.end())
     throw make_placeholder_error(format_placeholder(placeholder));
+  if (visible_name.starts_with(format_pinned_qualifier(placeholder.id))) return visible_name;
   // A recursive routine is not its own dependent, so its copy can have an earlier name.
   const RelationDescriptor function =
       placeholder.id == owner.oid ? owner : decode_relation_descriptor(reference->encoded_routine);
@@ -191,6 +196,24 @@ std::string expand_with_exact_calls(const RelationDescriptor& owner, std::string
 }
 
 std::string format_exact_function_name(uint32_t oid) { return fmt::format("function {}", oid); }
+
+std::string format_pinned_function_name(const RelationDescriptor& owner, uint32_t oid) {
+  const auto reference = std::ranges::find(owner.references, oid, &ObjectReference::oid);
+  if (reference == owner.references.end() || reference->encoded_routine.empty()) return "";
+  const std::string name = decode_relation_descriptor(reference->encoded_routine).name;
+  const auto has_domain = [](const ColumnDescriptor& parameter) {
+    return is_domain_type(parameter.type.domain);
+  };
+  for (const ObjectReference& other : owner.references) {
+    // The search avoids decoding the other functions.
+    if (other.oid == oid || other.encoded_routine.find(name) == std::string::npos) continue;
+    const RelationDescriptor overload = decode_relation_descriptor(other.encoded_routine);
+    if (overload.name != name || std::ranges::none_of(overload.columns, has_domain)) continue;
+    // format_expression also quotes every name.
+    return format_pinned_qualifier(oid) + '"' + absl::StrReplaceAll(name, {{"\"", "\"\""}}) + '"';
+  }
+  return "";
+}
 
 bool mentions_column(std::string_view text, uint32_t column_index) {
   return std::ranges::any_of(list_placeholders(text), [&](const Placeholder& placeholder) {

@@ -67,9 +67,18 @@ std::string expand_with_exact_calls(const RelationDescriptor& owner, std::string
                                     bool has_oid_literals = false);
 // Returns the second name of a stored function in its schema, which no overload has.
 std::string format_exact_function_name(uint32_t oid);
+// A field that had a base type in release 0.5 can now have a domain, for which `owner` can call
+// another overload of the function `oid`. Returns an empty string unless it has such an overload.
+// The result is the function's name with format_exact_function_name in place of its schema, which
+// `format_object` can return.
+std::string format_pinned_function_name(const RelationDescriptor& owner, uint32_t oid);
 // Whether a call of `name` can mean `routine`.
 inline bool has_function_name(const RelationDescriptor& routine, std::string_view name) {
   return routine.name == name || format_exact_function_name(routine.oid) == name;
+}
+// Whether a call with `qualifier` can mean `routine`.
+inline bool has_function_qualifier(const RelationDescriptor& routine, std::string_view qualifier) {
+  return routine.schema == qualifier || format_exact_function_name(routine.oid) == qualifier;
 }
 
 bool mentions_column(std::string_view text, uint32_t column_index);

@@ -22,6 +22,9 @@ OUTPUT_VIEWS = """
       LANGUAGE sql AS 'SELECT 1, 1';
     CREATE VIEW prices AS SELECT * FROM list_prices();
     CREATE VIEW type_names AS SELECT get_type_name(price) FROM prices;"""
+PAIR_VIEW = """
+    CREATE VIEW pairs AS
+      SELECT get_type_name(price) AS a, get_type_name(1::positive) AS b FROM list_prices();"""
 
 
 def upgrade_cluster(start_cluster, script):
@@ -63,13 +66,34 @@ def test_legacy_dump_calls_base_overload(database):
     check_equal(database.run_script("TABLE type_names"), "int")
 
 
-@known_bug
+def check_both_overloads(database):
+    """Checks the view of PAIR_VIEW, and a view with its printed definition."""
+    check_equal(database.run_script("TABLE pairs"), "int|positive")
+    definition = database.run_script("SELECT pg_get_viewdef('pairs')")
+    check_equal(database.run_script(f"CREATE VIEW copied_pairs AS {definition} TABLE copied_pairs"),
+                "int|positive")
+
+
 def test_legacy_view_calls_both_overloads(database):
     """BAK-2: the same beside a call of the domain's overload."""
+    database.run_script(OVERLOADS + LEGACY_SETTINGS + OUTPUT_VIEWS + PAIR_VIEW)
+    check_both_overloads(database)
+
+
+@pytest.mark.exclusive
+@needs_release
+def test_upgraded_view_calls_both_overloads(start_cluster):
+    """UPG-1: the same for a view that release 0.5 has stored."""
+    check_both_overloads(upgrade_cluster(start_cluster, OVERLOADS + OUTPUT_VIEWS + PAIR_VIEW))
+
+
+@known_bug
+def test_legacy_body_calls_both_overloads(database):
+    """BAK-2: the same for an unquoted body."""
     database.run_script(OVERLOADS + LEGACY_SETTINGS + OUTPUT_VIEWS + """
-        CREATE VIEW pairs AS
-          SELECT get_type_name(price) AS a, get_type_name(1::positive) AS b FROM list_prices();""")
-    check_equal(database.run_script("TABLE pairs"), "int|positive")
+        CREATE FUNCTION get_pair() RETURNS text RETURN
+          (SELECT get_type_name(price) || get_type_name(1::positive) FROM list_prices());""")
+    check_equal(database.run_script("SELECT get_pair()"), "intpositive")
 
 
 @pytest.mark.exclusive

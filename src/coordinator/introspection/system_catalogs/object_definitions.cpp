@@ -302,8 +302,11 @@ std::string_view format_referential_action(ReferentialAction action) {
 }
 
 std::string expand_definition(const CatalogReader& catalog, const RelationDescriptor& owner,
-                              std::string_view text) {
+                              std::string_view text, bool pins_overloads) {
   return expand_stored_text(owner, text, [&](uint32_t oid) {
+    if (pins_overloads) {
+      if (std::string name = format_pinned_function_name(owner, oid); !name.empty()) return name;
+    }
     // Objects of different kinds have different OIDs.
     for (const TypeId type :
          {TypeId::kRegclass, TypeId::kRegnamespace, TypeId::kRegrole, TypeId::kRegproc}) {

@@ -56,8 +56,9 @@ std::string format_unquoted_body(const CatalogReader& catalog, const RelationDes
 std::string_view format_referential_action(ReferentialAction action);
 
 // Like expand_stored_text, with the names of all relations.
+// With `pins_overloads`, functions get their format_pinned_function_name.
 std::string expand_definition(const CatalogReader& catalog, const RelationDescriptor& owner,
-                              std::string_view text);
+                              std::string_view text, bool pins_overloads = false);
 // Returns the relations that the constants in the stored `text` of `owner` name.
 std::vector<const RelationObject*> list_named_relations(const CatalogReader& catalog,
                                                         std::string_view text);

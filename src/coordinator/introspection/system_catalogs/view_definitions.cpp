@@ -1,6 +1,7 @@
 // Prints the query of a view or the body of a routine so that it has its stored meaning in the
 // current catalog.
 
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
@@ -16,6 +17,7 @@
 #include "sql/binder/view_binder.h"
 #include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
@@ -318,22 +320,37 @@ std::optional<std::string> add_output_aliases(const BindingContext& context,
   return format_query(query, {});
 }
 
+// Replaces each format_pinned_function_name in `text` by the function's visible name.
+std::string unpin_overloads(const CatalogReader& catalog, const RelationDescriptor& view,
+                            std::string text) {
+  for (const ObjectReference& reference : view.references) {
+    const std::string pinned_name = format_pinned_function_name(view, reference.oid);
+    if (pinned_name.empty()) continue;
+    const std::string visible_name = expand_definition(
+        catalog, view, format_placeholder({Placeholder::Kind::kFunction, reference.oid}));
+    absl::StrReplaceAll({{pinned_name, visible_name}}, &text);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
   BindingContext context = catalog.create_binding_context();
   context.tables = catalog.get_objects().get_queryable_entries();
   const RelationDescriptor& descriptor = *view.descriptor;
-  const ast::Statement stored_query{.node = parse_query_text(expand_definition(
-                                        catalog, descriptor, descriptor.get_view().query))};
+  const ast::Statement stored_query{
+      .node = parse_query_text(expand_definition(catalog, descriptor, descriptor.get_view().query,
+                                                 /*pins_overloads=*/true))};
   const std::string text =
       hide_added_columns(catalog, context, descriptor,
                          QueryPrinter(catalog, descriptor, stored_query).print_query(context));
   // The definition must name the columns, which CREATE VIEW or ALTER VIEW can have renamed.
   const std::optional<std::string> named_text =
       has_result_names(context, descriptor) ? text : add_output_aliases(context, descriptor, text);
-  const std::string query = remove_unneeded_quotes(
-      format_portable_query(catalog, context, descriptor, named_text.value_or(text)));
+  const std::string query = remove_unneeded_quotes(unpin_overloads(
+      catalog, descriptor,
+      format_portable_query(catalog, context, descriptor, named_text.value_or(text))));
   if (named_text) return fmt::format(" {};", query);
   std::vector<std::string> names;
   names.reserve(descriptor.columns.size());
