@@ -64,6 +64,8 @@ def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster):
     pytest.param("SELECT get_number()", FUNCTION.format(1), id="function"),
     pytest.param("TABLE numbers", VIEW.format(1), id="view"),
     pytest.param("SET LOCAL ROLE clerk; SELECT 0", "DROP ROLE clerk", id="role"),
+    pytest.param("SET LOCAL ROLE clerk; SELECT (nextval('ids') > 1000)::int",
+                 "SELECT setval('ids', 1000)", id="sequence_of_ordinary_role"),
     pytest.param("SELECT (nextval('ids') > 1000)::int", "SELECT setval('ids', 1000)", id="sequence",
                  marks=intermittent_bug),
 ])
@@ -80,6 +82,7 @@ def test_stopped_clocks_extend_lease(
     writer.run_query("CREATE TABLE items (id int PRIMARY KEY, amount int); " + FUNCTION.format(0))
     writer.run_query("INSERT INTO items VALUES (2, 0)")
     writer.run_query("CREATE ROLE clerk; CREATE SEQUENCE ids CACHE 100; " + VIEW.format(0))
+    writer.run_query("GRANT USAGE ON SEQUENCE ids TO PUBLIC")
     writer.run_query("SELECT tessera_move_shard(0, 'worker-1')")
     assert cluster.wait_for_catch_up()
     assert reader.fetch_value(query) == 0

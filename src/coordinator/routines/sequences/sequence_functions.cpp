@@ -9,6 +9,7 @@
 #include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/routines/sequences/uncommitted_states.h"
 #include "coordinator/schema/access_control/query_authorization.h"
+#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/invalidation.h"
 
 namespace tessera {
@@ -429,7 +430,8 @@ Task<> set_sequence_value(SessionContext& session, SequenceArgument argument, in
   if (is_called) session.sequence_values.current_values[sequence.relation->oid] = value;
   std::vector<CatalogKey> keys{get_oid_key(*sequence.relation)};
   loop.descriptor_cache.invalidate_key(keys.front());
-  co_await broadcast_invalidation(loop, std::move(keys));
+  if (!co_await broadcast_invalidation(loop, std::move(keys)))
+    co_await record_missed_change(session);
 }
 
 }  // namespace tessera

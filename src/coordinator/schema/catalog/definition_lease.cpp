@@ -41,6 +41,10 @@ Task<> announce_definition_changes(SessionContext& session) {
       kDefinitionListOid, kUncheckedEntryLifetime);
   if (result != AnnouncementResult::kIncomplete) co_return;
   session.catalog.record_lease_expiry();
+  co_await record_missed_change(session);
+}
+
+Task<> record_missed_change(SessionContext& session) {
   Row id{Value::from_string(std::to_string(session.loop.id_allocator.allocate_unique_id()))};
   co_await session.transaction.run_plan_separately(session.loop.catalog_plans.record_missed_change,
                                                    std::move(id));

@@ -14,10 +14,9 @@
 // 3. If a loop does not acknowledge the announcement, the commit waits until the announcement has
 //    been stored for kUncheckedEntryLifetime.
 // 4. A hypervisor can have stopped that loop's clocks, so the commit also follows the write of a
-// new
-//    id. A statement uses a lease only after a read of that id that has started after its arrival:
-//    a confirmation. The statements of a loop share these reads. Sequences are exempt, and so is a
-//    loop whose map shows that the catalog's shard has no majority.
+//    new id. A statement uses a lease only after a read of that id that has started after its
+//    arrival: a confirmation. The statements of a loop share these reads. A sequence alone needs
+//    none, nor does a loop whose map shows that the catalog's shard has no majority.
 namespace tessera {
 
 struct SessionContext;
@@ -44,6 +43,8 @@ inline bool is_lease_confirmed(const LoopContext& loop, const SessionTransaction
 // Waits for a confirmation. A new id ends the lease and empties the cache.
 Task<> confirm_definition_lease(LoopContext& loop, SessionTransaction& transaction);
 
+// Writes the new id of rule 4, in a transaction of its own.
+Task<> record_missed_change(SessionContext& session);
 // Implements rules 1, 3 and 4. Call it directly before the commit.
 Task<> announce_definition_changes(SessionContext& session);
 // Follows the commit of transaction `id`, so that leases are renewed again. Never throws.
