@@ -9,8 +9,8 @@
 **Fix:** The outermost of nested strict operators evaluates such calls first, once, and returns NULL if one of them does. A strict function with such an argument and a volatile one is not inlined.
 
 The NULL is known only during the execution, so it does not pass other constructs: `f() > 0 AND g() + get_offset() IS NOT NULL` omits `g`, but still calls `f`.
-The same holds for a NULL through `NULLIF`, a simple `CASE` or an inlined strict function. `test_unneeded_calls_remain` has such a case.
+A NULL through `NULLIF`, a simple `CASE` or an inlined strict function does remove the call: those bind their operand with a `kLet`, which counts as a constant if its value and body do.
 
 **Cost:** None measured.
 
-**Tests:** `test_immutable_null_keeps_call`.
+**Tests:** `test_immutable_null_keeps_call`, `test_immutable_null_passes_nullif`.

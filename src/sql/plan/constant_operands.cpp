@@ -243,6 +243,24 @@ ExpressionPtr guard_strict_nodes(const ExpressionPtr& root, bool has_strict_pare
   return result;
 }
 
+// Whether PostgreSQL's planner evaluates `node`, if the `let_count` innermost kLets around it bind
+// constants.
+bool is_planned_operand(const Expression& node, uint32_t let_count) {
+  check_stack_depth();
+  if (node.is_runtime_result || node.free_let_depth > let_count) return false;
+  if (node.kind == ExpressionKind::kLetValue) return true;
+  if (node.free_let_depth == 0 && !node.contains_kind(ExpressionKind::kSessionCall))
+    return find_planned_value(node).has_value();
+  if (node.kind == ExpressionKind::kLet) {
+    return is_planned_operand(*node.children[0], let_count) &&
+           is_planned_operand(*node.children[1], let_count + 1);
+  }
+  return is_foldable_node(node) &&
+         std::ranges::all_of(node.children, [&](const ExpressionPtr& child) {
+           return is_planned_operand(*child, let_count);
+         });
+}
+
 }  // namespace
 
 bool has_runtime_result(const Expression& root) {
@@ -267,12 +285,8 @@ bool is_planned_constant(const Expression& expression) {
 }
 
 bool is_planned_call(const Expression& node) {
-  check_stack_depth();
-  if (!node.contains_kind(ExpressionKind::kSessionCall) || node.is_runtime_result) return false;
-  return is_foldable_node(node) &&
-         std::ranges::all_of(node.children, [](const ExpressionPtr& child) {
-           return is_planned_call(*child) || find_planned_value(*child);
-         });
+  return node.contains_kind(ExpressionKind::kSessionCall) &&
+         is_planned_operand(node, /*let_count=*/0);
 }
 
 bool is_planned_null(const Expression& expression) {

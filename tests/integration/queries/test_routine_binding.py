@@ -128,6 +128,11 @@ def test_immutable_null_keeps_call(check_sql_case):
     check_sql_case()
 
 
+def test_immutable_null_passes_nullif(check_sql_case):
+    """It also does so through NULLIF, a simple CASE and an inlined strict function."""
+    check_sql_case()
+
+
 def test_upsert_passes_subquery_to_function(check_sql_case):
     """A function in ON CONFLICT follows the subquery in its argument, beside a volatile call."""
     check_sql_case()

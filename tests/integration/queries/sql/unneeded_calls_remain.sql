@@ -9,6 +9,3 @@ CREATE FUNCTION double_value(a bigint) RETURNS bigint RETURN a * 2;
 CREATE FUNCTION double_or_default(a bigint, b bigint) RETURNS bigint RETURN coalesce(double_value(a), b);
 SELECT double_or_default(1, nextval('ids'));
 SELECT last_value FROM ids;
-CREATE FUNCTION get_null() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT NULL::int FROM generate_series(1, 1)';
-SELECT nextval('ids') + nullif(get_null(), 1);
-SELECT last_value FROM ids;
