@@ -16,7 +16,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - Random keys before two lost redistributions: [the chained manifest](bugs/random-keys-before-redistribution.md) covers one, and carrying it through further rewrites is untried.
   - Stopped clocks: [reads and writes are confirmed](confirmation-rounds.md), and so are [cached definitions](bugs/stopped-clocks-extend-definition-lease.md), except [the bootstrap superuser's sequences](bugs/stopped-clocks-keep-sequence-range.md) and during an outage of shard 0. Not confirmed is a snapshot whose coordinator and worker [both stop during its rounds](bugs/stopped-clock-breaks-snapshot-order.md).
   - A clock's step just before a partition: [limiting the rise failed](bugs/clock-step-inverts-feed.md). Following only the median clock at once is untried.
-  - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans: [an attempt](bugs/cursor-keeps-time-zone.md) at the sort failed. The remaining volatile calls, and an unquoted body of 0.5 that [calls two overloads](bugs/view-of-0-5-calls-both-overloads.md). A cursor's condition [before a `LATERAL` subquery](bugs/condition-before-lateral-function.md).
+  - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans: [an attempt](bugs/cursor-keeps-time-zone.md) at the sort failed. The remaining volatile calls, and an unquoted body of 0.5 that [calls two overloads](bugs/view-of-0-5-calls-both-overloads.md).
   - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), an [older copy](bugs/older-copy-before-redistribution.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
 - **A change of roles in doubt blocks unrelated statements.** [Other DDL no longer does](bugs/ddl-in-doubt-blocks-lookups.md). The rest needs a catalog row for each role, and has had no attempt.
 - **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.

@@ -30,4 +30,4 @@ The errors of such a cursor come with `FETCH` instead of `DECLARE`, as in Postgr
 
 **Tests:** `test_cursor_condition_keeps_time_zone`, `test_join_condition_has_setting_of_each_fetch`, `test_sorted_cursor_keeps_setting_of_first_fetch`.
 `test_routine_cursor_keeps_time_zone`, `test_locking_cursor_keeps_time_zone`, `test_portal_has_time_zone_of_each_execute`, `test_lateral_condition_has_setting_of_each_fetch`.
-`test_condition_before_lateral_subquery_keeps_setting` and `test_ordered_cursor_keeps_setting_of_first_fetch` are expected failures.
+`test_join_key_keeps_setting` and `test_ordered_cursor_keeps_setting_of_first_fetch` are expected failures.

@@ -48,11 +48,13 @@ bool precedes_conditions(const BoundSource& source) {
           std::ranges::all_of((*select)->outputs, cannot_fail));
 }
 
-// Whether the rows of `source` come from functions in FROM.
-bool is_function_source(const BoundSource& source) {
+// Whether PostgreSQL runs the LATERAL item `source` once for each outer row in every plan. It can
+// turn other subqueries into joins.
+bool is_evaluated_per_row(const BoundSource& source) {
   const auto* select = std::get_if<std::unique_ptr<BoundSelect>>(&source);
   if (select == nullptr) return std::holds_alternative<FunctionScanNode>(source);
-  return (*select)->is_function_item || is_function_source((*select)->source);
+  return (*select)->is_function_item || (*select)->limit || (*select)->grouping ||
+         is_evaluated_per_row((*select)->source);
 }
 
 bool is_join_key(const Expression& conjunct) {
@@ -139,15 +141,16 @@ ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& 
   return nullptr;
 }
 
-bool has_fetch_condition_before_functions(const JoinGraph& graph, const PlanningContext& context) {
+bool has_fetch_condition_before_lateral_items(const JoinGraph& graph,
+                                              const PlanningContext& context) {
   const std::span<const JoinGraph::Member> members = graph.get_members();
   if (!context.can_be_suspended || members.size() < 2 || !members[0].bindings.empty() ||
       members[0].kind != JoinKind::kInner)
     return false;
-  const auto is_lateral_function = [](const JoinGraph::Member& member) {
-    return !member.bindings.empty() && is_function_source(member.item->source);
+  const auto is_lateral_item = [](const JoinGraph::Member& member) {
+    return !member.bindings.empty() && is_evaluated_per_row(member.item->source);
   };
-  return std::ranges::all_of(members.subspan(1), is_lateral_function) &&
+  return std::ranges::all_of(members.subspan(1), is_lateral_item) &&
          std::ranges::any_of(graph.get_conditions(), [&](const JoinGraph::Condition& condition) {
            return depends_on_fetch(condition.expression, context) &&
                   is_movable(*condition.expression) &&

@@ -18,8 +18,10 @@ bool depends_on_fetch(const ExpressionPtr& expression, const PlanningContext& co
 ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& context,
                                     RowDemand source_demand);
 
-// Whether `graph` is one item with such a condition, followed by LATERAL functions. The condition
-// can guard them, so it stays below the joins, which must read that item row by row.
-bool has_fetch_condition_before_functions(const JoinGraph& graph, const PlanningContext& context);
+// Whether `graph` is one item with such a condition, followed by LATERAL functions or subqueries
+// with LIMIT or aggregates. The condition can guard them, so it stays below the joins, which must
+// read that item row by row.
+bool has_fetch_condition_before_lateral_items(const JoinGraph& graph,
+                                              const PlanningContext& context);
 
 }  // namespace tessera

@@ -194,7 +194,7 @@ class JoinPlanner {
     const JoinOrder order = choose_join_order(graph, goal, context_);
     const bool reads_single_rows =
         is_on_demand &&
-        (has_effectful_item || has_fetch_condition_before_functions(graph, context_));
+        (has_effectful_item || has_fetch_condition_before_lateral_items(graph, context_));
     JoinedRows rows = order.ordered_row_count > 0 ? plan_in_order(graph, order, goal, used_columns)
                       : reads_single_rows
                           ? plan_on_demand(graph, order, used_columns)

@@ -188,6 +188,11 @@ def test_condition_before_lateral_item_keeps_setting(check_sql_case):
 
 
 @known_bug
+def test_join_key_keeps_setting(check_sql_case):
+    """The key of an index lookup in a join has the setting of each FETCH."""
+    check_sql_case()
+
+
 def test_condition_before_lateral_subquery_keeps_setting(check_sql_case):
     """A condition before a LATERAL subquery that reads a table has the setting of each FETCH."""
     check_sql_case()

@@ -1,0 +1,12 @@
+CREATE TABLE items (id int PRIMARY KEY);
+CREATE TABLE parts (id int PRIMARY KEY);
+INSERT INTO items SELECT generate_series(1, 3);
+INSERT INTO parts SELECT generate_series(1, 10000);
+ANALYZE items, parts;
+SET app.shift = 0;
+BEGIN;
+DECLARE pairs CURSOR FOR SELECT items.id, parts.id FROM items JOIN parts ON parts.id = items.id + current_setting('app.shift')::int;
+FETCH 1 pairs;
+SET app.shift = 10;
+FETCH ALL pairs;
+ROLLBACK;
