@@ -18,7 +18,9 @@ An attempt moved `ORDER BY` below such a condition if an index provides the orde
 `test_sorted_cursor_keeps_setting_of_first_fetch`, and the first `FETCH` from 200,000 rows took 100 to 200 ms instead of 12 ms. It was discarded. The two cases differ only in `ANALYZE`,
 so both pass only if a result depends on statistics, which are sampled in the background here.
 
-The same holds for a join key: on tables without statistics, PostgreSQL also returned the rows of the first setting.
+The same holds for a join key: on tables without statistics, PostgreSQL also returned the rows of the first setting. With an index lookup, it applies the later one (`test_join_key_keeps_setting`).
+An attempt moved such a key above the join, which then has no key. After the `SET`, one outer row was joined a second time, which PostgreSQL does in neither plan.
+Joining 500 rows with 5,000 took 1,673 ms instead of 5 ms. It was discarded.
 
 A named portal with a row limit gets the plan of a cursor. An unnamed one does not, because drivers use it to read a first row, and the next unnamed `Bind` or query closes it.
 A `FOR UPDATE` cursor evaluates the condition on the coordinator before and after the lock. A condition on the only lateral item follows the join if that item is a function or has a `LIMIT`.

@@ -10,7 +10,8 @@
 
 **Cost:** A second request for a name that exists and has no entry in the loop's cache. An expired entry supplies the OID, so its renewal takes one request as before.
 
-**Still open, not attempted:** All roles are one row, so a change of any role that is in doubt still blocks those statements. That needs a row for each role, which is a new stored format.
+**Still open:** All roles are one row, so a change of any role that is in doubt still blocks those statements. An attempt made neither announcement for a transaction that only adds a role,
+and the call still timed out. By reading, each renewal of a loop's roles reads that row and waits for it. A row for each role is a new stored format, and was not attempted.
 Listings of the catalog, and the search for the dependents of a dropped object, also wait for any DDL in doubt.
 
 **Tests:** `DefinitionLease.DdlInDoubt*`, and `test_ddl_in_doubt_blocks_unrelated_function`, whose case `role` is an expected failure.

@@ -97,6 +97,11 @@ def test_trigger_replaces_orphan_beside_exempt_row(check_sql_case):
     check_sql_case()
 
 
+def test_trigger_updates_orphan_beside_exempt_row(check_sql_case):
+    """The check fails if the trigger updates the new row instead of deleting it."""
+    check_sql_case()
+
+
 def test_indirect_constant_keeps_call(check_sql_case):
     """A constant from an IMMUTABLE or STRICT function, or in NULLIF, removes a call too."""
     check_sql_case()
