@@ -222,12 +222,14 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
     }
   }
   response.set_timestamp(environment.generate_snapshot());
-  response.set_end_time_nanoseconds(environment.loop.get_time().time_since_epoch().count());
-  if (is_confirmed && table->has_leases(request.min_timestamp())) co_return response;
-  for (const ShardId shard_id : request.shard_ids()) {
-    if (const PrimaryTable::Entry* entry = table->find_entry(shard_id))
-      co_await entry->primary->wait_for_lease(request.min_timestamp(), round);
+  if (!is_confirmed || !table->has_leases(request.min_timestamp())) {
+    for (const ShardId shard_id : request.shard_ids()) {
+      if (const PrimaryTable::Entry* entry = table->find_entry(shard_id))
+        co_await entry->primary->wait_for_lease(request.min_timestamp(), round);
+    }
   }
+  // The coordinator counts any later wait as transit time.
+  response.set_end_time_nanoseconds(environment.loop.get_time().time_since_epoch().count());
   co_return response;
 }
 

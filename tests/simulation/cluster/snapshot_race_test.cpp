@@ -172,6 +172,23 @@ TEST_F(SnapshotRace, HypervisorStopsTheClocksOfTheCoordinator) {
   EXPECT_EQ(cluster_.wait_for_reply(difference), "0");
 }
 
+TEST(SnapshotDuration, CountsTheWaitForFollowersOnce) {
+  ScenarioCluster cluster;
+  SqlClient& reader = open_client(cluster);
+  Duration acknowledgement_delay{};
+  cluster.tap.add_listener([&](const TappedFrame& frame) {
+    const auto request = frame.parse_request<proto::SnapshotRequest>();
+    if (request && request->acknowledgement_delay_nanoseconds() != 0)
+      acknowledgement_delay = Duration(request->acknowledgement_delay_nanoseconds());
+  });
+  for (auto& worker : cluster.workers) worker.process.set_delays({.network = 10ms});
+  for (int count = 0; count < 40; ++count)
+    ASSERT_EQ(cluster.run_query(reader, "SELECT sum(balance) FROM accounts"), "0");
+  // The delay is twice the duration of two responses and one round trip to a follower.
+  EXPECT_NEAR(acknowledgement_delay / 1ms, 80, 15);
+  cluster.simulator.crash_all_processes();
+}
+
 TEST_F(SnapshotRace, CommitOvertakesAnOutcomeOnOneShard) {
   ASSERT_EQ(cluster_.run_query(client_,
                                "CREATE TABLE items (id int PRIMARY KEY, kind int, amount int);"
