@@ -33,6 +33,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - Guards: attempts at B33, B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B55, and B64's revocation counts, which have no test.
 - With one full disk of three, writes get 53100 while another replica is down, although the manual names only a majority of full disks. Without a leading controller, the console can show shards as unavailable after
   their workers have resumed. Neither has had an attempt.
+- [An outage prevents the end of the last slot](bugs/outage-prevents-slot-invalidation.md). It has had no attempt.
 - The published comparison with PostgreSQL predates the confirmed reads.
 - E45 (in part) and E47 of the [promises](promises.md) are open.
 - Tests: [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of B87 are skipped with sanitizers. The 118 exclusive tests last ran on 0714b008.

@@ -4,10 +4,11 @@ from contextlib import closing
 
 import psycopg
 
+from harness.concurrency import poll_until
 from harness.placements import find_key, read_placements
-from harness.promises import check_equal, check_promise, known_bug
+from harness.promises import check_equal, check_promise, known_bug, require_timing
 from harness.session import Session
-from integration.logical_replication.consumer import SCHEMA, Consumer
+from integration.logical_replication.consumer import SCHEMA, Consumer, fetch_slot_column
 
 
 def test_stream_waits_only_for_published_shards(start_cluster):
@@ -32,6 +33,23 @@ def test_stream_waits_only_for_published_shards(start_cluster):
     cluster.restart_nodes(placements[1][0])
     check_equal([int(consumer.read_transaction()[0][2][0]) for _ in range(2)],
                 [first_key, second_key])
+
+
+@known_bug
+def test_outage_prevents_invalidation_of_last_slot(start_cluster):
+    """FEED-10: a slot past its limit is invalidated while a shard other than 0 is unavailable."""
+    cluster = start_cluster(workers=3, shards=3, replicas=1, threads=1)
+    cluster.session_type = Session
+    session = cluster.open_session()
+    session.run_query(SCHEMA)
+    placements = read_placements(session.connection)
+    assert placements[0][0] != placements[1][0]
+    Consumer(cluster, options="-c tessera.max_slot_lag=5s").create_slot()
+    cluster.kill_nodes(placements[1][0])
+    require_timing(fetch_slot_column(session, "now() - confirmed_flush_time < '5 s'"),
+                   "the slot reached max_slot_lag before the outage")
+    check_promise(poll_until(lambda: fetch_slot_column(session, "wal_status") == "lost", 15),
+                  "expected an invalid slot within 15 s")
 
 
 def measure_vacuumed_size(connection):

@@ -1,0 +1,11 @@
+# An unavailable shard prevents the end of the last slot
+
+**Found by:** an independent model run that tested change feeds. 0.7 has the bug too.
+
+**Symptom:** While a shard is unavailable, the last valid slot is not invalidated past `tessera.max_slot_lag`, and `pg_drop_replication_slot` gives 40001.
+
+**Cause:** The same transaction drops the change index on all shards (`run_slot_set_plan`).
+
+**Fix:** Open, and not attempted. The index would have to be dropped in a later transaction. Meanwhile workers would have to release their changes without a slot, and a new slot would have to accept the old index.
+
+**Tests:** `test_outage_prevents_invalidation_of_last_slot`, an expected failure.
