@@ -12,4 +12,6 @@ If that confirmation is older than the wrong clock, the wait ends after 5 s, as 
 
 **Cost:** Commit times need twice the error to return to the wall clock.
 
+**Limit:** While such a clock is ahead and a partition isolates a primary, each commit of the other side waited about 0.4 s in one run, for the order of the feed.
+
 **Tests:** `ChangeStream.CorrectedClockDelaysNoCommitWithoutControllers`, `IsolatedMajority.CommitFollowsOneFromACorrectedClock` and `test_corrected_clock_blocks_commits`.

@@ -2,6 +2,7 @@
 
 #include "changes/shard_changes.h"
 #include "changes/shard_resolution.h"
+#include "changes/slot_lag_clock.h"
 
 namespace tessera {
 namespace {
@@ -57,12 +58,14 @@ void register_change_service(RpcNode& rpc_node, ClusterView& view, ShardSet& sha
   register_change_reader<proto::ChangeBatchRequest>(rpc_node, shards);
   register_change_reader<proto::ChangePageRequest>(rpc_node, shards);
   rpc_node.register_handler<proto::ChangeRetentionRequest>(
-      [&](const proto::ChangeRetentionRequest& request, RpcCaller caller) {
+      [&, lag_clock = std::make_shared<SlotLagClock>()](
+          const proto::ChangeRetentionRequest& request, RpcCaller caller) {
         ShardEnvironment& environment = shards.get_environment();
         Timestamp& consumed = environment.change_retention.consumed_timestamp;
         consumed = std::max(consumed, request.consumed_timestamp());
         proto::ChangeRetentionResponse response;
-        response.set_wall_time(environment.loop.get_wall_time());
+        response.set_wall_time(lag_clock->sample_time(environment.loop.get_wall_time(),
+                                                      environment.clock.generate_timestamp()));
         response.set_is_disk_space_low(environment.store.is_disk_space_low());
         rpc_node.send_response(caller, response);
       });

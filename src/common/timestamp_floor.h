@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 
 #include "common/ids.h"
 
@@ -11,14 +12,21 @@ namespace tessera {
 class TimestampFloor {
  public:
   [[nodiscard]] Timestamp get_timestamp() const { return timestamp_.load(); }
-  void raise_timestamp(Timestamp timestamp) {
-    Timestamp current = timestamp_.load();
-    while (current < timestamp && !timestamp_.compare_exchange_weak(current, timestamp)) {
+  void raise_timestamp(Timestamp timestamp) { raise_value(timestamp_, timestamp); }
+  // The highest result of compute_slewed_offset for an announcement at the time of its arrival.
+  [[nodiscard]] std::chrono::nanoseconds get_slewed_offset() const { return slewed_offset_.load(); }
+  void raise_slewed_offset(std::chrono::nanoseconds offset) { raise_value(slewed_offset_, offset); }
+
+ private:
+  template <typename Value>
+  static void raise_value(std::atomic<Value>& maximum, Value value) {
+    Value current = maximum.load();
+    while (current < value && !maximum.compare_exchange_weak(current, value)) {
     }
   }
 
- private:
   std::atomic<Timestamp> timestamp_ = 0;
+  std::atomic<std::chrono::nanoseconds> slewed_offset_ = std::chrono::nanoseconds::min();
 };
 
 }  // namespace tessera

@@ -76,11 +76,12 @@ class HybridClock {
 
   Timestamp follow_leading_clock() {
     const TimePoint now = loop_.get_time();
-    const Duration slewed_time = now.time_since_epoch() / kClockSlewDivisor;
     const Timestamp min_timestamp =
         std::max(latest_, apply_clock_offset(leading_clock_offset_, now));
-    slewed_offset_ = std::max(slewed_offset_, Duration(min_timestamp) - slewed_time);
-    return (slewed_time + slewed_offset_).count();
+    slewed_offset_ = std::max(slewed_offset_, compute_slewed_offset(min_timestamp, now));
+    // A coordinator counts on this clock's advance from the arrival of its announcement on.
+    if (floor_ != nullptr) slewed_offset_ = std::max(slewed_offset_, floor_->get_slewed_offset());
+    return (now.time_since_epoch() / kClockSlewDivisor + slewed_offset_).count();
   }
 
   EventLoop& loop_;

@@ -37,6 +37,8 @@ void register_announcement_handler(RpcNode& rpc_node, TimestampFloor& floor,
       [&, get_leading_time = std::move(get_leading_time)](
           const proto::CommitAnnouncement& announcement, RpcCaller caller) {
         floor.raise_timestamp(announcement.timestamp());
+        floor.raise_slewed_offset(
+            compute_slewed_offset(announcement.timestamp(), rpc_node.get_loop().get_time()));
         proto::CommitAnnouncementResponse response;
         response.set_leading_time(get_leading_time());
         response.set_wall_time(rpc_node.get_loop().get_wall_time());
@@ -126,7 +128,7 @@ void CommitAnnouncer::send_announcement(const NodeInfo& node) {
               if (result.response.leading_time() != 0) {
                 called.clock_offset = Duration(result.response.leading_time()) - now;
                 leading_offset_ = called.clock_offset;
-                called.slewed_offset = Duration(timestamp) - now / kClockSlewDivisor;
+                called.slewed_offset = compute_slewed_offset(timestamp, TimePoint(now));
               }
               const auto& nodes = view_.get_map().nodes;
               if (const auto found = nodes.find(id); found != nodes.end())

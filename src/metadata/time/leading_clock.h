@@ -14,6 +14,12 @@ namespace tessera {
 // clock's rate divided by this. So it keeps the order of real time, and its lead still decreases.
 inline constexpr int64_t kClockSlewDivisor = 2;
 
+// Returns the offset from EventLoop::get_time / kClockSlewDivisor of a clock that has `timestamp`
+// at `now`.
+inline Duration compute_slewed_offset(Timestamp timestamp, TimePoint now) {
+  return Duration(timestamp) - now.time_since_epoch() / kClockSlewDivisor;
+}
+
 // Estimates the offset of a remote clock from EventLoop::get_time. The delay of a message only
 // lowers its sample, so the estimate is the highest of the recent ones.
 class ClockOffsetFilter {

@@ -162,6 +162,30 @@ TEST_F(ChangeStream, DefaultLagLimitFollowsTheMajorityOfTheWallClocks) {
   EXPECT_EQ(cluster_.run_with_retries(query), "lost");
 }
 
+TEST_F(ChangeStream, ClockStepsWithoutControllersInvalidateNoCurrentSlot) {
+  const std::string query = "SELECT wal_status FROM pg_replication_slots";
+  simulator_.run_for(5s);
+  crash_controllers();
+  // Only the sum of the steps exceeds the limit of a day.
+  for (int count = 0; count < 4; ++count) {
+    for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(10h);
+    simulator_.run_for(5s);
+  }
+  ASSERT_EQ(cluster_.run_with_retries(query), "reserved");
+  // The leading clock follows all steps before the client confirms again.
+  subscriber_.is_paused = true;
+  cluster_.heal_cluster();
+  simulator_.run_for(10s);
+  subscriber_.is_paused = false;
+  simulator_.run_for(60s);
+  EXPECT_EQ(cluster_.run_with_retries(query), "reserved");
+  subscriber_.is_paused = true;
+  simulator_.run_for(1s);
+  for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(25h);
+  simulator_.run_for(60s);
+  EXPECT_EQ(cluster_.run_with_retries(query), "lost");
+}
+
 TEST_F(ChangeStream, ConfirmingTheNextLsnSkipsNoCommitOfTheNextNanosecond) {
   // Without time leases, a hybrid clock that is ahead of its wall clock advances in steps of 1.
   subscriber_.is_paused = true;
@@ -359,6 +383,28 @@ TEST_F(ChangeStream, CorrectedClockDelaysNoCommitWithoutControllers) {
   EXPECT_LT(client_.get_loop().get_time() - start_time, 500ms);
   ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
   expect_first_deposit_before_second();
+}
+
+TEST_F(ChangeStream, ClockAdvancesFromTheArrivalOfAnAnnouncement) {
+  subscriber_.is_paused = true;
+  simulator_.run_for(10s);
+  std::optional<Timestamp> reported_timestamp;
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
+    if (heartbeat && &frame.source == first_.primary)
+      reported_timestamp = heartbeat->oldest_snapshot();
+  });
+  ASSERT_TRUE(simulator_.run_until([&] { return reported_timestamp.has_value(); }));
+  const Timestamp announced_timestamp =
+      first_.primary->get_loop(0).get_wall_time() + Duration(1h).count();
+  advance_hybrid_clock(*first_.primary, 1h);
+  // The worker generates no timestamp during the pause.
+  first_.primary->pause_process();
+  simulator_.run_for(200ms);
+  first_.primary->resume_process();
+  ASSERT_TRUE(simulator_.run_until([&] { return *reported_timestamp >= announced_timestamp; }));
+  EXPECT_GE(Duration(*reported_timestamp - announced_timestamp) / 1ms, 100);
+  simulator_.crash_all_processes();
 }
 
 TEST_F(ChangeStream, SlotAdvancesForAClientThatConfirmsOnlyCommits) {
