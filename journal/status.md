@@ -29,10 +29,8 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - Fixed in part: [B65](bugs/cursor-fails-for-operand-of-union.md), except for `ANY` and some subqueries, and [B69](bugs/reindex-fails-cursor.md), except for a cursor that starts just before the commit.
   - Also in part: [B72](bugs/insert-refuses-newer-table.md) for a plain `INSERT`, and [B73](bugs/violating-update-waits-for-lock.md) for constants. Attempts at B45 and at B79's two DDL statements failed.
 - Queries: an attempt at [the needless 23503](bugs/check-of-deleted-row-fails.md) failed. Not attempted: `populate_record` in a stored expression, `FOR` over a failing join, and the rest of W13's refusals.
-- Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). B47 [needs a feature](bugs/restarted-coordinator-needs-shard-0.md). Not attempted: B38 and B50. [An attempt at B83](bugs/large-delete-is-reclaimed-late.md) failed. B52 is [fixed in part](bugs/row-lock-wait-prevents-failback.md). B35, B41 and B51 did not recur, and were hardly rerun.
-- Guards: attempts at B33, B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B55, and B64's revocation counts, which have no test.
-- With one full disk of three, writes get 53100 while another replica is down, although the manual names only a majority of full disks. Without a leading controller, the console can show shards as unavailable after
-  their workers have resumed. Neither has had an attempt.
+- Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). B47 [needs a feature](bugs/restarted-coordinator-needs-shard-0.md). Attempts failed at [B38](bugs/checkpoint-of-prepared-writes-blocks-loop.md), [B50](bugs/primary-with-hung-disk-never-refuses.md), [B52](bugs/row-lock-wait-prevents-failback.md), [B83](bugs/large-delete-is-reclaimed-late.md) and [a full disk beside a dead replica](bugs/full-disk-beside-dead-replica.md). B35, B41 and B51 did not recur, and were hardly rerun.
+- Guards: attempts at B33, [B55](bugs/delete-exhausts-full-disks.md), B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B64's revocation counts, which have no test.
 - [An outage prevents the end of the last slot](bugs/outage-prevents-slot-invalidation.md). It has had no attempt.
 - The published comparison with PostgreSQL predates the confirmed reads.
 - E45 (in part) and E47 of the [promises](promises.md) are open.

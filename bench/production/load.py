@@ -20,6 +20,7 @@ from marketplace.large_orders import ORDERS_PER_BUYER
 
 # The id of an inserted order, modulo this number, is the index of its run.
 MAX_RUN_COUNT = 10000
+RELAUNCH_DELAY_SECONDS = 0.1
 ORDER_STATUSES = {"checkout": "paid", "create_order": "cart"}
 
 
@@ -31,6 +32,7 @@ class Load:
         self.runs_lock = threading.Lock()
         self.segments: list[MixRun] = []
         self.stop_event = threading.Event()
+        self.is_restart_in_progress = False
         self.launcher = start_thread(self.run_segments)
 
     def launch_run(self, rate: int, listing_count: int) -> MixRun:
@@ -46,12 +48,22 @@ class Load:
         return run
 
     def start_run(self, rate: int, listing_count: int) -> MixRun:
-        """Retries once, because a run exits if a coordinator stops while its clients connect."""
-        run = self.launch_run(rate, listing_count)
-        run.start_event.wait()
-        if not run.start_time and "could not connect a client" in "".join(run.messages):
-            print(f"Launching a run again after: {run.messages[0].strip()}", flush=True)
+        """A run exits if a coordinator stops or starts while its clients connect. So it is retried
+        once, and also after each launch during the rolling restart."""
+        can_retry = True
+        while True:
+            is_restart_in_progress = self.is_restart_in_progress
             run = self.launch_run(rate, listing_count)
+            run.start_event.wait()
+            if run.start_time or "could not connect a client" not in "".join(run.messages):
+                break
+            if not is_restart_in_progress:
+                if not can_retry:
+                    break
+                can_retry = False
+            print(f"Launching a run again after: {run.messages[0].strip()}", flush=True)
+            if self.stop_event.wait(RELAUNCH_DELAY_SECONDS):
+                break
         run.wait_for_start()
         return run
 

@@ -1,20 +1,17 @@
-# A row lock wait prevented a failback (B52)
+# A row lock wait prevents a failback (B52, open)
 
 **Found by:** the list of known bugs.
 
-**Symptom:** While a statement waited for a row of an idle transaction, the shard did not return to its preferred worker.
+**Symptom:** While a statement waits for a row of an idle transaction, the shard does not return to its preferred worker.
 
-**Cause:** A [migration](../../src/transaction/participant/migration/README.md) interrupted only requests whose program had not started.
+**Cause:** A [migration](../../src/transaction/participant/migration/README.md) interrupts only requests whose program has not started.
 
-**Fix:** It also interrupts a row lock wait if the refusal leaves no effect:
+**Failed attempt:** 3d8811ce also interrupted and repeated a request that was its transaction's first on the shard, or had locked no row yet. Balances stayed exact,
+but an independent model run found that a failback then aborted transactions, which REP-5 forbids and a late failback does not:
 
-- The request is the transaction's first on its shards. The refusal aborts the transaction there, with its writes.
-- Or the program waits for the first row that it asks for, and has written nothing. Tentative locks are excluded, because a request that has released one must recheck that row.
+- A refused first request released its other rows. The next waiter got one and overtook it, which gave 40001 or 40P01.
+- A multi-row `INSERT` with a global index or a deferrable key had already sent a batch, so it could not be repeated, and got 40001.
 
-If a refused request has written after all, the worker aborts its transaction, so no repetition can meet those writes.
+That part is undone. A fix must carry the lock queues and the statement's position through the log.
 
-**Cost:** The statement repeats its work and loses its position in the queue. **The bug stays open** for a later statement that has locked other rows, which would need an undo of that request alone.
-That was not attempted, nor were running statements, spills and escrow increments.
-
-**Tests:** `test_row_lock_wait_prevents_failback`, three cases of `Migration.Repeat*`, and `Migration.DoesNotRepeatALaterStatementThatHasWritten` with its mutation.
-`RandomMigration.AppliesEachWaitingStatementOnce` passed 300 seeds. On real processes, eight clients with nine forms of contended writes kept exact balances through 41 moves.
+**Tests:** `test_row_lock_wait_prevents_failback`, an expected failure. `Migration.DoesNotRepeatALaterStatementThatHasWritten` and `RandomMigration.AppliesEachWaitingStatementOnce` guard another attempt.

@@ -154,11 +154,8 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
       const ShardTransactionPointer& transaction = target.transaction;
       --transaction->requests.running_count;
       if (transaction->undo_log) transaction->progress.notify_all();
-      // The coordinator does not count a redirected request, and sends it again. So its writes
-      // must not remain.
-      if (is_redirected && --transaction->requests.accepted_count > 0 &&
-          !execution.get_context().has_written())
-        continue;
+      // The coordinator does not count a redirected request.
+      if (is_redirected && --transaction->requests.accepted_count > 0) continue;
       // A statement that failed halfway must never commit. After a savepoint, the coordinator
       // rolls it back or aborts.
       if (is_redirected || (has_partial_effect && request.locking().savepoint_id() == 0)) {
@@ -257,7 +254,6 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   stream.has_started_program = true;
   const auto load =
       request.run_program().is_load() ? std::make_unique<LoadAccess>(execution) : nullptr;
-  if (request.has_locking() && !load) context.allow_row_wait_interruption();
   ShardAccess& access = load ? static_cast<ShardAccess&>(*load) : execution;
   const auto program = program_runner_.start_program(
       request.run_program().program(), request.run_program().arguments(), inputs, access);

@@ -170,28 +170,6 @@ TEST_F(Migration, RepeatsTheLockWaitsOfDdlAndOfWriters) {
   EXPECT_EQ(run_query(client, "SELECT sum(balance * owner) FROM accounts"), "2");
 }
 
-TEST_F(Migration, RepeatsAFirstStatementThatWaitsForARowAfterItsWrites) {
-  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[2])), "");
-  const Reply update = start_query(other_client, make_upsert(0, 4));
-  fail_back();
-  EXPECT_EQ(*update, std::nullopt);
-  EXPECT_EQ(run_query(client, "COMMIT"), "");
-  EXPECT_EQ(wait_for_reply(update), "");
-  EXPECT_EQ(run_query(client, "SELECT sum(balance) FROM accounts"), "5");
-}
-
-TEST_F(Migration, RepeatsALaterStatementThatWaitsForItsFirstRow) {
-  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[2])), "");
-  ASSERT_EQ(run_query(other_client, "BEGIN;" + make_deposit(accounts[3])), "");
-  const Reply update =
-      start_query(other_client, "UPDATE accounts SET balance = balance + 10 WHERE id IN (2, 3)");
-  fail_back();
-  EXPECT_EQ(*update, std::nullopt);
-  EXPECT_EQ(run_query(client, "COMMIT"), "");
-  EXPECT_EQ(wait_for_reply(update), "");
-  EXPECT_EQ(run_query(other_client, "COMMIT; SELECT sum(balance) FROM accounts"), "22");
-}
-
 TEST_F(Migration, DoesNotRepeatALaterStatementThatHasWritten) {
   ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[2])), "");
   ASSERT_EQ(run_query(other_client, "BEGIN;" + make_deposit(accounts[3])), "");
@@ -201,17 +179,6 @@ TEST_F(Migration, DoesNotRepeatALaterStatementThatHasWritten) {
   EXPECT_EQ(run_query(client, "COMMIT"), "");
   EXPECT_EQ(wait_for_reply(update), "");
   EXPECT_EQ(run_query(other_client, "COMMIT; SELECT sum(balance) FROM accounts"), "6");
-}
-
-TEST_F(Migration, RepeatedRowLockWaitKeepsItsLockTimeout) {
-  ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[0])), "");
-  const Reply deposit =
-      start_query(other_client, "SET lock_timeout = '11s'; BEGIN;" + make_deposit(accounts[1]) +
-                                    make_deposit(accounts[0]));
-  fail_back();
-  EXPECT_EQ(*deposit, std::nullopt);
-  simulator.run_for(2s);
-  EXPECT_EQ(*deposit, "error 55P03");
 }
 
 TEST_F(Migration, CommitAndRollbackDuringTheCutoverReachTheNewPrimary) {

@@ -199,7 +199,6 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
                                 bool ignores_queue) {
   ShardTransaction& transaction = *target.transaction;
   const LockModes held_modes = lock.get_modes(transaction);
-  if (row_id != nullptr) context_.count_row_lock_request();
   if (row_id != nullptr && held_modes == 0) {
     context_.environment.hot_keys.count_access(HotKeySampler::Access::kLock,
                                                target.primary->get_shard_id(), row_id->first,
@@ -230,8 +229,6 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
       transaction.locks.find_relation_lock(context_.request.relation_id()) != nullptr;
   lock.enqueue_waiter(waiter);
   if (waiter.is_granted) co_return true;
-  if (row_id != nullptr && policy.mode != kEscrowLock) context_.set_row_lock_waiter(&waiter);
-  const absl::Cleanup clear_waiter = [this] { context_.set_row_lock_waiter(nullptr); };
   // The row's entry can be gone after a failed wait.
   co_await continue_lock_wait(target, waiter, row_id != nullptr ? *row_id : RowId());
   co_return waiter.is_granted;

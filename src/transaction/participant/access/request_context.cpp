@@ -4,7 +4,6 @@
 
 #include "common/check.h"
 #include "common/speculative_lock_error.h"
-#include "transaction/participant/migration/transaction_codec.h"
 
 namespace tessera {
 namespace {
@@ -62,9 +61,7 @@ void RequestContext::cancel_execution() {
 }
 
 bool RequestContext::can_refuse() const {
-  if (interruptible_waits_ == InterruptibleWaits::kNone || !request.has_locking() ||
-      request.has_roll_back())
-    return false;
+  if (!allows_interruption_ || !request.has_locking() || request.has_roll_back()) return false;
   for (int index = 0; index < std::ssize(targets_); ++index) {
     const TransactionRequests& requests = targets_[index].transaction->requests;
     if (requests.running_count != 1 ||
@@ -72,35 +69,7 @@ bool RequestContext::can_refuse() const {
       return false;
     }
   }
-  return interruptible_waits_ == InterruptibleWaits::kAll || can_repeat_program();
-}
-
-void RequestContext::allow_row_wait_interruption() {
-  interruptible_waits_ = InterruptibleWaits::kRowLocks;
-  initial_locked_row_count_ = count_locked_rows();
-}
-
-size_t RequestContext::count_locked_rows() const {
-  size_t row_count = 0;
-  for (const RequestTarget& target : targets_) row_count += target.transaction->locks.rows.size();
-  return row_count;
-}
-
-bool RequestContext::can_repeat_program() const {
-  if (row_lock_waiter_ == nullptr || row_lock_waiter_->is_granted || has_sent_batch_) return false;
-  bool is_first_request = true;
-  bool has_tentative_rows = false;
-  for (const RequestTarget& target : targets_) {
-    if (!is_encodable(*target.transaction)) return false;
-    is_first_request &= target.transaction->requests.accepted_count == 1;
-    has_tentative_rows |= target.transaction->locks.has_tentative_rows;
-  }
-  // The refusal of a first request aborts the shard's transaction. That must release all locks at
-  // once, because the repeated request has the same transaction id.
-  if (is_first_request) return count_locked_rows() <= kReleaseStepRowCount;
-  // RowRechecker can have released a tentative lock, and only this request would recheck its row.
-  return !has_written_ && row_lock_request_count_ == 1 && !has_tentative_rows &&
-         count_locked_rows() == initial_locked_row_count_;
+  return true;
 }
 
 void RequestContext::interrupt_wait() {

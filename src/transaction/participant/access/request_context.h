@@ -85,13 +85,7 @@ class RequestContext {
   void cancel_execution();
   [[nodiscard]] bool is_canceled() const { return is_canceled_; }
   // Precedes the first step that a repetition of the request must not follow.
-  void forbid_interruption() { interruptible_waits_ = InterruptibleWaits::kNone; }
-  // Precedes the program of a locking request. Only its waits for row locks can be interrupted.
-  void allow_row_wait_interruption();
-  // Precedes each attempt to lock a row.
-  void count_row_lock_request() { ++row_lock_request_count_; }
-  // `waiter` is null after the wait.
-  void set_row_lock_waiter(const LockWaiter* waiter) { row_lock_waiter_ = waiter; }
+  void forbid_interruption() { allows_interruption_ = false; }
   // Whether the request is waiting, and could be refused as if it had not arrived.
   [[nodiscard]] bool is_interruptible() const { return current_queue_ != nullptr && can_refuse(); }
   // Makes check_target throw kShardDraining. Requires is_interruptible.
@@ -123,12 +117,7 @@ class RequestContext {
   const proto::ExecuteRequest& request;
 
  private:
-  enum class InterruptibleWaits : uint8_t { kAll, kRowLocks, kNone };
-
   [[nodiscard]] bool can_refuse() const;
-  // Whether a refusal in the current row lock wait would leave no effect of the program.
-  [[nodiscard]] bool can_repeat_program() const;
-  [[nodiscard]] size_t count_locked_rows() const;
 
   RequestTargets targets_;
   uint64_t shard_generation_;
@@ -143,12 +132,8 @@ class RequestContext {
   WaitQueue* current_queue_ = nullptr;
   bool is_canceled_ = false;
   bool has_sent_batch_ = false;
-  InterruptibleWaits interruptible_waits_ = InterruptibleWaits::kAll;
+  bool allows_interruption_ = true;
   bool is_interrupted_ = false;
-  const LockWaiter* row_lock_waiter_ = nullptr;
-  size_t row_lock_request_count_ = 0;
-  // The result of count_locked_rows before the program.
-  size_t initial_locked_row_count_ = 0;
 };
 
 }  // namespace tessera

@@ -23,7 +23,6 @@ bool can_be_deleted(const RequestTarget& target, RowIdView entry_id, Timestamp s
 // LOAD entry in the log, with a higher timestamp.
 Task<std::vector<size_t>> IndexBackfill::write_entries(TableShard index, const RowBuffer& entries) {
   const RequestTarget& target = context_.get_target(index.shard_id);
-  context_.forbid_interruption();
   if (pending_byte_count_ > kMaxPendingLoadSize) co_await wait_until_applied();
   co_await wait_for_write_backlog(context_);
   context_.check_target(target);

@@ -556,7 +556,7 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
   locks_.remove_transaction(transaction);
   transaction.dependencies.clear_predecessors();
   if (transaction.spill && !is_stopped_) spill_merger_.release_spill(transaction.spill->id);
-  if (!locks_.release_locks(transaction, kReleaseStepRowCount)) {
+  if (!locks_.release_locks(transaction, kChunkRowCount)) {
     environment_.loop.spawn_task(release_remaining_locks(std::move(owner)));
   }
 }
@@ -565,7 +565,7 @@ Task<> ShardParticipant::release_remaining_locks(ShardTransactionPointer transac
   const auto self = shared_from_this();
   do {
     co_await yield_between_steps(*this, *transaction);
-  } while (!locks_.release_locks(*transaction, kReleaseStepRowCount));
+  } while (!locks_.release_locks(*transaction, kChunkRowCount));
   transaction->progress.notify_all();
 }
 

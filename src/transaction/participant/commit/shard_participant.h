@@ -20,8 +20,6 @@ namespace tessera {
 
 // How often a writer checks whether the store is still overloaded.
 inline constexpr Duration kOverloadPollInterval = 5ms;
-// An ended transaction releases its row locks in steps of this size.
-inline constexpr size_t kReleaseStepRowCount = 1024;
 
 // Returns the 40001 error for a shard that cannot serve a transaction now.
 SqlError make_unavailable_error(ShardId shard_id);
