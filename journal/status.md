@@ -17,6 +17,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - Stopped clocks: [reads and writes are confirmed](confirmation-rounds.md), and so are [cached definitions](bugs/stopped-clocks-extend-definition-lease.md), except [the bootstrap superuser's sequences](bugs/stopped-clocks-keep-sequence-range.md) and during an outage of shard 0. Not confirmed is a snapshot whose coordinator and worker [both stop during its rounds](bugs/stopped-clock-breaks-snapshot-order.md).
   - A clock's step just before a partition: [limiting the rise failed](bugs/clock-step-inverts-feed.md). Following only the median clock at once is untried.
   - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans: [attempts](bugs/cursor-keeps-time-zone.md) at both failed. The remaining volatile calls, and an unquoted body of 0.5 that [calls two overloads](bugs/view-of-0-5-calls-both-overloads.md).
+  - The calls of a `FOR UPDATE` query follow the lock. [An attempt](bugs/call-follows-row-lock.md) corrected most cases, but repeats the writes of existing programs.
   - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), an [older copy](bugs/older-copy-before-redistribution.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
 - **A change of roles in doubt blocks unrelated statements.** [Other DDL no longer does](bugs/ddl-in-doubt-blocks-lookups.md). An attempt without announcements failed. A catalog row for each role is untried.
 - **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.
@@ -28,7 +29,8 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - Not reproduced: B28, B42, B43, B71, B78 and B81. An attempt at 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines failed.
   - Fixed in part: [B65](bugs/cursor-fails-for-operand-of-union.md), except for `ANY` and some subqueries, and [B69](bugs/reindex-fails-cursor.md), except for a cursor that starts just before the commit.
   - Also in part: [B72](bugs/insert-refuses-newer-table.md) for a plain `INSERT`, and [B73](bugs/violating-update-waits-for-lock.md) for constants. Attempts at B45 and at B79's two DDL statements failed.
-- Queries: an attempt at [the needless 23503](bugs/check-of-deleted-row-fails.md) failed. Not attempted: `populate_record` in a stored expression, `FOR` over a failing join, and the rest of W13's refusals.
+- Queries: an attempt at [the needless 23503](bugs/check-of-deleted-row-fails.md) failed. Not attempted: `populate_record` in a stored expression, `SELECT INTO` over a failing join, and the rest of W13's refusals.
+  The fixes for [`FOR` over a failing row](bugs/loop-fails-for-unread-row.md) and a [subquery beside `FOR UPDATE`](bugs/locking-sort-refuses-subquery.md) caused regressions, and are undone.
 - Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). B47 [needs a feature](bugs/restarted-coordinator-needs-shard-0.md). Attempts failed at [B38](bugs/checkpoint-of-prepared-writes-blocks-loop.md), [B50](bugs/primary-with-hung-disk-never-refuses.md), [B52](bugs/row-lock-wait-prevents-failback.md), [B83](bugs/large-delete-is-reclaimed-late.md) and [a full disk beside a dead replica](bugs/full-disk-beside-dead-replica.md). B35, B41 and B51 did not recur, and were hardly rerun.
 - Guards: attempts at B33, [B55](bugs/delete-exhausts-full-disks.md), B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B64's revocation counts, which have no test.
 - [An outage prevents the end of the last slot](bugs/outage-prevents-slot-invalidation.md). It has had no attempt.

@@ -9,7 +9,7 @@
 **Fix:** The earlier outputs compute their first value together with those arguments, in the order of the select list. A volatile SQL function keeps the refusal,
 because PostgreSQL alternates between its rows and the other outputs.
 
-A [repeated window call](window-calls-of-sort-keys.md) and a [subquery beside `FOR UPDATE`](locking-sort-refuses-subquery.md) were refused for similar reasons.
+A [repeated window call](window-calls-of-sort-keys.md) was refused for a similar reason, and a [subquery beside `FOR UPDATE`](locking-sort-refuses-subquery.md) still is.
 
 **Cost:** None.
 

@@ -6,9 +6,8 @@
 
 **Cause:** PostgreSQL runs such a subquery before its sort. A locking query computes its outputs after the sort and the lock.
 
-**Fix:** A query over one table that waits for its locks runs if that makes no difference: an index provides the order, or all rows are read and no other output has side effects.
-In the second case only the order of the rows' calls can differ, which SQL leaves open.
+**Failed attempt:** ddfc3677 accepted a query over one table if an index provides the order or all rows are read. It assumed that no row is skipped at its lock.
+An independent model run that tested it found wrong answers: with a subquery that updates the row, `LIMIT 2` returned and updated two rows, where PostgreSQL returns none and updates four.
+The refusal is restored. A direct call [has the same difference](call-follows-row-lock.md).
 
-**Cost:** None.
-
-**Tests:** `test_calls_equal_postgres` in `test_postponed_outputs.py`. `test_ordered_calls_are_refused` is an expected failure for a `LIMIT` without an index.
+**Tests:** `test_ordered_calls_are_refused` is an expected failure. `test_unsupported_call_order_is_rejected` checks the refusal.

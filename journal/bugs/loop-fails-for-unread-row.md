@@ -6,10 +6,8 @@
 
 **Cause:** Workers computed the outputs of all rows before the first iteration.
 
-**Fix:** A loop over one table uses the plan of a cursor and PostgreSQL's fetch sizes if an output can fail and its body has a `RETURN`, `EXIT` or `CONTINUE` that ends it.
-Other loops and joins keep their plans, so a loop that only an exception ends can report the query's error instead.
+**Failed attempt:** In ddfc3677, a loop that can end early used the plan of a cursor and PostgreSQL's fetch sizes if an output can fail, as `a + 1` can. That removed the error.
+An independent model run that tested it found that such a loop got 40001 when another session's `REINDEX` or `undistribute_table` committed, because it read later pages during its iterations.
+A block that can commit also took 650 ms instead of 140 ms for 200,000 rows. Both affect correct programs, so the change is undone.
 
-**Cost:** Such a query is planned twice. In one comparison with development builds on a loaded machine, a function's loop over 200,000 rows took 140 to 160 ms instead of 115 to 170 ms.
-A block that can commit fetches single rows, as in PostgreSQL, and took 650 ms instead of 140 ms. 1,000 calls with a loop over four rows took 82 ms instead of 51 ms.
-
-**Tests:** `test_block_succeeds_as_in_postgres`.
+**Tests:** The case with `FOR` in `test_block_succeeds_as_in_postgres` is an expected failure. `test_loop_with_exit_survives_commit_of_reindex` shows the regression.

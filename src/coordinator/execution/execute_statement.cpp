@@ -62,8 +62,7 @@ bool has_early_effects(const Portal& portal, size_t max_row_count) {
       portal.use == PortalUse::kResumable
           ? plan.has_session_calls || (portal.is_cursor && plan.has_time_dependent_rows)
           : plan.has_volatile_session_calls;
-  return plan.takes_locks || portal.postpones_outputs ||
-         (has_ordered_calls && !reads_only_values(*plan.root)) ||
+  return plan.takes_locks || (has_ordered_calls && !reads_only_values(*plan.root)) ||
          (portal.use == PortalUse::kRowsUntilError && !plan.scans.empty()) ||
          (portal.use == PortalUse::kFirstRows && compiled.has_fallible_outputs &&
           !plan.has_session_calls);

@@ -50,8 +50,6 @@ struct Portal {
   // It is the source of a Cursor, or a named portal that a client reads with a row limit.
   bool is_cursor = false;
   PortalUse use = PortalUse::kResumable;
-  // It is the query of a loop that can end early, and the output of an unread row can fail.
-  bool postpones_outputs = false;
   // A rollback to a savepoint with this number or a lower one closes the portal.
   uint64_t savepoint_number = 0;
   // Set if `execution` does not use the transaction directly.

@@ -7,6 +7,7 @@
 #include "sql/plan/plan_traversal.h"
 #include "sql/planner/conditions.h"
 #include "sql/planner/rewrite_safety.h"
+#include "sql/planner/window_inputs.h"
 
 namespace tessera {
 namespace {
@@ -113,6 +114,7 @@ void remove_unused_outputs(const ColumnSet& used_columns, BoundSelect& select) {
   for (uint32_t index = 0; index < select.outputs.size(); ++index) {
     ExpressionPtr& output = select.outputs[index];
     if (!used_columns.contains(index) && output->volatility != Volatility::kVolatile &&
+        !has_volatile_window_call(select, *output) &&
         std::ranges::count(select.order_by, index, &BoundSortKey::output_index) == 0) {
       output = make_constant({}, output->type);
     }

@@ -504,16 +504,10 @@ class SelectPlanner {
                            kMinLockedPageRowCount, context_);
     }
     if (is_on_several_shards()) {
-      // With an index for the order, PostgreSQL raises no error for a row that is never fetched.
-      const ScanNode* scan = pipeline_.find_top_scan();
-      const bool postpones_errors =
-          is_cursor && scan != nullptr && !absl::c_all_of(select_.outputs, cannot_fail) &&
-          has_index_for_order(scan->relation, scan->filter, list_sort_keys(select_),
-                              context_.estimator.get_context());
       limit_worker_rows();
-      if (has_calls_per_fetch || postpones_errors ||
-          absl::c_any_of(select_.outputs,
-                         [](const auto& output) { return needs_coordinator(*output); })) {
+      if (has_calls_per_fetch || absl::c_any_of(select_.outputs, [](const auto& output) {
+            return needs_coordinator(*output);
+          })) {
         // Session functions can have effects, so they run only for the rows that pass LIMIT.
         pipeline_.gather_columns(list_uses(select_.outputs));
       } else {
@@ -580,26 +574,10 @@ class SelectPlanner {
   Pipeline pipeline_;
 };
 
-// Whether the calls of list_early_outputs can follow the sort and the lock of a locking `select`.
-// PostgreSQL makes the same calls if it scans an index, or finds all rows in the sorted order.
-bool can_postpone_early_outputs(BoundSelect& select, const PlanningContext& context,
-                                RowDemand demand) {
-  const ExpressionUses outputs = list_early_outputs(select, context, demand);
-  if (outputs.empty()) return true;
-  const auto* table = std::get_if<BoundTable>(&select.source);
-  if (table == nullptr || select.lock_policy->wait_policy != LockWaitPolicy::kWait ||
-      has_effectful_call(select.where))
-    return false;
-  return count_indexed_keys(table->relation, select.where, list_sort_keys(select),
-                            context.estimator.get_context()) == select.order_by.size() ||
-         (derive_limit_demand(select, demand) == RowDemand::kAllRows &&
-          absl::c_count_if(select.outputs, has_effectful_call) == std::ssize(outputs));
-}
-
 void rewrite_select(BoundSelect& select, PlanningContext& context, RowDemand demand) {
   merge_simple_subqueries(select, context);
   pull_up_outputs(select, context);
-  if (select.lock_policy && !can_postpone_early_outputs(select, context, demand))
+  if (select.lock_policy && !list_early_outputs(select, context, demand).empty())
     throw_unsupported_locking("ORDER BY and a subquery with side effects in the select list");
   push_order_below_effects(select, context, demand);
   limit_grouped_table(select);

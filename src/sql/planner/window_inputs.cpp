@@ -185,6 +185,17 @@ void compute_volatile_window_keys(BoundSelect& select, Pipeline& pipeline) {
   if (!keys.empty()) compute_shared_keys(list_uses(keys), list_output_uses(select), pipeline);
 }
 
+bool has_volatile_window_call(const BoundSelect& select, const Expression& output) {
+  if (select.windows.empty()) return false;
+  bool is_found = false;
+  visit_expression(output, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::kWindowCall) return;
+    const WindowNode& window = select.windows[node.index / kWindowIndexFactor];
+    is_found |= has_volatile_operand(window.calls[node.index % kWindowIndexFactor]);
+  });
+  return is_found;
+}
+
 void merge_equal_window_calls(BoundSelect& select) {
   const bool reorders_calls = select.windows.size() == 1 && select.distinct_on.empty() &&
                               absl::c_any_of(select.windows[0].calls, has_volatile_operand);

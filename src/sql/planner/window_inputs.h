@@ -10,6 +10,10 @@ namespace tessera {
 // PostgreSQL, every equal expression in an output, an argument or another key uses that value.
 void compute_volatile_window_keys(BoundSelect& select, Pipeline& pipeline);
 
+// Whether `output` has a call of a window of `select` with a volatile argument or filter. The
+// volatility of `output` does not include those.
+bool has_volatile_window_call(const BoundSelect& select, const Expression& output);
+
 // Below a sort, PostgreSQL evaluates equal window calls once, even if their operands are volatile,
 // except within a sort key. Those of the sort keys run first.
 void merge_equal_window_calls(BoundSelect& select);

@@ -158,7 +158,6 @@ Loop RoutineParser::parse_loop(const std::string& label) {
   }
   tokens_.expect_token("loop");
   loop.body = parse_statement_list();
-  loop.has_early_exit = can_leave_level(loop.body, loop.level);
   tokens_.expect_token("end");
   tokens_.expect_token("loop");
   parse_end_label(label);

@@ -1,9 +1,5 @@
 #include "sql/procedural/syntax_tree.h"
 
-#include <algorithm>
-
-#include "common/stack_depth.h"
-
 namespace tessera::procedural {
 namespace {
 
@@ -70,29 +66,6 @@ std::optional<ResolvedVariable> resolve_variable(const Routine& routine, ScopeIn
     }
   }
   return std::nullopt;
-}
-
-// The levels of enclosing statements are lower, and those of nested ones are higher.
-bool can_leave_level(const StatementList& statements, ScopeIndex level) {
-  check_stack_depth();
-  const auto can_leave = [&](const auto& part) { return can_leave_level(part.body, level); };
-  return std::ranges::any_of(statements, [&](const Statement& statement) {
-    const Statement::Node& node = statement.node;
-    if (const auto* exit = std::get_if<Exit>(&node))
-      return exit->is_continue ? exit->level < level : exit->level <= level;
-    if (const auto* exit = std::get_if<Return>(&node)) return !exit->is_next;
-    if (const auto* loop = std::get_if<Loop>(&node))
-      return loop->has_early_exit && can_leave(*loop);
-    if (const auto* block = std::get_if<Block>(&node))
-      return can_leave(*block) || std::ranges::any_of(block->handlers, can_leave);
-    if (const auto* choice = std::get_if<If>(&node)) {
-      return std::ranges::any_of(choice->branches, can_leave) ||
-             can_leave_level(choice->else_body, level);
-    }
-    const auto* choice = std::get_if<Case>(&node);
-    return choice != nullptr && (std::ranges::any_of(choice->branches, can_leave) ||
-                                 (choice->else_body && can_leave_level(*choice->else_body, level)));
-  });
 }
 
 std::string_view describe_statement(const Statement& statement) {

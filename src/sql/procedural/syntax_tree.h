@@ -222,8 +222,6 @@ struct Loop {
   ScopeIndex level = 0;
   Control control;
   StatementList body;
-  // The body has a RETURN, EXIT or CONTINUE that ends the loop.
-  bool has_early_exit = false;
 };
 
 // EXIT or CONTINUE.
@@ -387,9 +385,6 @@ struct ResolvedVariable {
 // variable that can be a row matches if further names follow. For `r.*`, pass "*" as the last name.
 std::optional<ResolvedVariable> resolve_variable(const Routine& routine, ScopeIndex scope,
                                                  std::span<const std::string> names);
-
-// Whether a RETURN, EXIT or CONTINUE within `statements` ends the loop at `level`.
-bool can_leave_level(const StatementList& statements, ScopeIndex level);
 
 // Returns the words after "at" in PostgreSQL's context line "PL/pgSQL function f() line 3 at IF".
 std::string_view describe_statement(const Statement& statement);

@@ -218,6 +218,38 @@ def test_reindex_does_not_wait_for_blocked_cursor(database, statement):
     check_equal(receive_sqlstate(reader), "00000")
 
 
+def test_reindex_commands_do_not_wait_for_each_other(database):
+    """LOCK-1: each transaction rebuilds the index that the other's cursor reads."""
+    first, second = database.open_connection(), database.open_connection()
+    second.execute("""CREATE TABLE notes (id int PRIMARY KEY, rank int);
+        SELECT create_distributed_table('notes', 'id');
+        INSERT INTO notes SELECT id, id FROM generate_series(1, 3000) id;
+        CREATE INDEX by_rank ON notes (rank)""")
+    second.execute("ANALYZE notes")
+    declare_ordered_cursor(first)
+    second.execute("BEGIN; DECLARE ranks CURSOR FOR SELECT rank FROM notes ORDER BY rank")
+    send_statement(first, "SET statement_timeout = '100s'; REINDEX INDEX by_rank; COMMIT")
+    second.execute("SET statement_timeout = '100s'")
+    check_equal(try_statement(second, "REINDEX INDEX by_code; COMMIT"), None)
+    check_equal(receive_sqlstate(first), "00000")
+
+
+def test_loop_with_exit_survives_commit_of_reindex(database):
+    """SQL-1: the loop starts after the build, and its first iteration waits for the commit."""
+    reader, migration = database.open_connection(), database.open_connection()
+    declare_ordered_cursor(reader)
+    reader.execute("COMMIT")
+    migration.execute("BEGIN; SELECT pg_advisory_xact_lock(1); REINDEX INDEX by_code")
+    send_statement(reader, """DO $$ DECLARE next_code int; BEGIN
+        FOR next_code IN SELECT code + 1 FROM events WHERE code < 500 ORDER BY code LOOP
+            IF next_code = 2 THEN PERFORM pg_advisory_xact_lock(1); END IF;
+            EXIT WHEN next_code > 1000;
+        END LOOP; END $$""")
+    wait_until(lambda: migration.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount)
+    migration.execute("COMMIT")
+    check_equal(receive_sqlstate(reader), "00000")
+
+
 def test_cursor_with_calls_reads_table_after_own_ddl(database):
     """ISO-5: a later FETCH can be the first to read a table that has got a trigger."""
     connection = database.open_connection()

@@ -41,11 +41,10 @@ def test_row_variable_follows_ddl_of_another_session(database, coordinator_index
         "SELECT 1 / (3 - id) INTO quotient FROM items ORDER BY id;",
         "SELECT 6 / (3 - id) INTO quotient FROM items WHERE id > 1 ORDER BY id;"
         " ASSERT quotient = 6;",
-        "FOR quotient IN SELECT 1 / (300 - id) FROM items ORDER BY id LOOP EXIT; END LOOP;",
-        "FOR quotient IN SELECT 300 / (300 - id) FROM items ORDER BY id LOOP"
-        " IF quotient = 300 THEN RETURN; END IF; END LOOP;",
-        "<<ids>> FOR first_id IN 1..2 LOOP FOR quotient IN SELECT 1 / (300 - id) FROM items"
-        " WHERE id > first_id ORDER BY id LOOP CONTINUE ids; END LOOP; END LOOP;",
+        pytest.param(
+            "FOR quotient IN SELECT 1 / (300 - id) FROM items ORDER BY id LOOP EXIT; END LOOP;",
+            marks=pytest.mark.xfail(strict=True, reason="docs/reference/do-blocks.md lists it"),
+        ),
         pytest.param(
             "SELECT 1 / (300 - a.id) INTO quotient FROM items a JOIN items b USING (id)"
             " ORDER BY id;",

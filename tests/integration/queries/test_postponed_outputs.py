@@ -30,8 +30,8 @@ QUERIES = [
     "SELECT max({next}) OVER () FROM items ORDER BY sum({next}) OVER ()",
     "SELECT -sum({next}) OVER () FROM items ORDER BY -sum({next}) OVER (), -sum({next}) OVER ()",
     "SELECT sum({next}) OVER (), sum({next}) OVER () FROM items ORDER BY 2, sum({next}) OVER ()",
-    "SELECT id, (SELECT {next} + id), {next} FROM items ORDER BY id OFFSET 1 LIMIT 2 FOR UPDATE",
-    "SELECT id, (SELECT {next} + id) > id FROM items ORDER BY -id FOR UPDATE",
+    "SELECT id FROM (SELECT id, sum({next}) OVER w + 1 FROM items WINDOW w AS (ORDER BY id)"
+    " ORDER BY sum({next}) OVER w + 1) ordered",
 ]
 
 
@@ -60,10 +60,11 @@ def test_calls_equal_postgres(database, postgres):
 def test_unsupported_call_order_is_rejected(database):
     """SQL-1: a query whose calls would differ from PostgreSQL's gets 0A000."""
     connection = database.open_connection()
-    connection.execute("""CREATE SEQUENCE s;
+    connection.execute("""CREATE SEQUENCE s; CREATE TABLE items (id int PRIMARY KEY);
         CREATE FUNCTION list_ids() RETURNS SETOF bigint LANGUAGE sql AS 'SELECT nextval(''s'')'""")
     for query in (
         "SELECT nextval('s'), list_ids()",
         "SELECT 2 * -sum(nextval('s')) OVER () ORDER BY -sum(nextval('s')) OVER ()",
+        "SELECT (SELECT nextval('s') + id) FROM items ORDER BY id LIMIT 2 FOR UPDATE",
     ):
         check_equal(run_statement(connection, query), "0A000")

@@ -113,6 +113,12 @@ def test_ordered_calls_are_refused(check_sql_case):
     check_sql_case()
 
 
+@known_bug
+def test_call_precedes_row_lock(check_sql_case):
+    """SQL-1: FOR UPDATE skips a row that a call of its select list has updated."""
+    check_sql_case()
+
+
 def test_folding_omits_call_beside_subquery_column(check_sql_case):
     """The constant result of a VOLATILE function in a view removes no call outside of it."""
     check_sql_case()

@@ -24,7 +24,10 @@ Task<> wait_for_index_readers(SessionContext& session, std::vector<RelationId> i
        interval = std::min(2 * interval, kMaxPollInterval)) {
     const proto::SessionActivityResponse activity = co_await fetch_locking_sessions(session.loop);
     std::vector<const proto::SessionActivityResponse::Session*> readers;
+    bool is_reader_itself = false;
     for (const auto& other : activity.sessions()) {
+      if (other.process_id() == session.process_id)
+        is_reader_itself = !other.suspended_index_ids().empty();
       if (other.process_id() == session.process_id ||
           std::ranges::find_first_of(index_ids, other.suspended_index_ids()) == index_ids.end())
         continue;
@@ -37,7 +40,9 @@ Task<> wait_for_index_readers(SessionContext& session, std::vector<RelationId> i
     const std::set<int32_t> previous_ids = std::exchange(blocked_process_ids, {});
     size_t stalled_count = 0;
     for (const auto* reader : readers) {
-      if (std::ranges::none_of(reader->transaction_ids(),
+      const bool can_wait_for_session = is_reader_itself && reader->state() == "active";
+      if (!can_wait_for_session &&
+          std::ranges::none_of(reader->transaction_ids(),
                                [&](TransactionId id) { return wait_events.contains(id); }))
         continue;
       blocked_process_ids.insert(reader->process_id());

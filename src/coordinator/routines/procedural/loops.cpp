@@ -11,17 +11,15 @@ namespace tessera::procedural {
 namespace {
 
 // Returns how many rows a loop reads from its query at once.
-size_t choose_fetch_row_count(const Portal& portal, bool is_first_fetch, bool can_end_transaction) {
-  // PostgreSQL's counts, which are visible if the query locks rows, has side effects or fails.
+size_t choose_fetch_row_count(const CompiledStatement& query, bool is_first_fetch,
+                              bool can_end_transaction) {
+  // PostgreSQL's counts, which are visible if the query locks rows or has side effects.
   constexpr size_t kFirstVisibleFetchRowCount = 10;
   constexpr size_t kLaterVisibleFetchRowCount = 50;
-  const CompiledStatement& query = *portal.statement->compiled;
   if (query.find_node<ast::SelectStatement>() == nullptr) return kNoRowLimit;
-  if (!query.plan->takes_locks && !portal.postpones_outputs) {
-    // With a limit, such a plan would buffer its rows a second time.
-    if (!can_suspend_plan(*query.plan)) return kNoRowLimit;
-    if (!query.plan->has_session_calls) return kBatchRowCount;
-  }
+  // With a limit, such a plan would buffer its rows a second time.
+  if (!query.plan->takes_locks && !can_suspend_plan(*query.plan)) return kNoRowLimit;
+  if (!query.plan->takes_locks && !query.plan->has_session_calls) return kBatchRowCount;
   if (can_end_transaction) return 1;
   return is_first_fetch ? kFirstVisibleFetchRowCount : kLaterVisibleFetchRowCount;
 }
@@ -94,8 +92,6 @@ Task<> Interpreter::run_query_loop(Portal portal, const TargetList& targets, Loo
   if (!portal.statement->compiled->returns_rows)
     throw SqlError(SqlState::kInvalidCursorDefinition,
                    "cannot open a statement that returns no rows as cursor");
-  portal.postpones_outputs =
-      state.loop.has_early_exit && portal.statement->compiled->has_fallible_outputs;
   LoopQuery query{std::move(portal), Cursor({.can_scroll = false}, create_cursor_spool(session_),
                                             session_.memory_account)};
   session_.portals->attach_to_savepoint(query.portal);
@@ -104,8 +100,8 @@ Task<> Interpreter::run_query_loop(Portal portal, const TargetList& targets, Loo
   RowBatch batch;
   for (size_t read_count = 0;;) {
     if (read_count == query.cursor.get_rows().get_row_count()) {
-      co_await read_loop_rows(
-          query, choose_fetch_row_count(query.portal, read_count == 0, can_end_transaction_));
+      co_await read_loop_rows(query, choose_fetch_row_count(*query.portal.statement->compiled,
+                                                            read_count == 0, can_end_transaction_));
     }
     const size_t row_count = query.cursor.get_rows().get_row_count() - read_count;
     read_count += row_count;
