@@ -31,3 +31,6 @@ Each busy loop of each coordinator keeps one request on that primary, which has 
 In both cases stopped clocks extend the lease, by at most 0.9 s after the coordinator resumes. The case `sequence` of the test below is an expected failure, and the second has no test.
 
 **Tests:** the cases `function`, `view` and `role` of `test_stopped_clocks_extend_lease`, and `DefinitionLease.IsolatedCoordinatorRefusesAllCallsTogether`.
+
+**A gap in the fix:** An independent model run found that the transactions of one message or procedure shared a confirmation. So one read a new row, and the next ran the former function.
+Each transaction now needs its own, which costs a pipeline of transactions one round trip for each. `test_transactions_of_one_message_confirm_lease` depends on timing to show it.

@@ -241,6 +241,7 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
 Task<> SessionTransaction::commit_transaction() {
   speculation_.end_transaction(/*is_commit=*/true);
   transaction_timestamp_.reset();
+  confirmation_input_number_.reset();
   has_started_ = false;
   return transaction_->commit_transaction();
 }
@@ -248,6 +249,7 @@ Task<> SessionTransaction::commit_transaction() {
 void SessionTransaction::abort_transaction() {
   speculation_.end_transaction(/*is_commit=*/false);
   transaction_timestamp_.reset();
+  confirmation_input_number_.reset();
   has_started_ = false;
   transaction_->abort_transaction();
 }

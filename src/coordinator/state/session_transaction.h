@@ -52,7 +52,7 @@ class SessionTransaction {
   // Counts the StatementScopes and the statements of routines.
   [[nodiscard]] uint64_t get_statement_number() const { return statement_number_; }
   // Returns the number of a confirmation (definition_lease.h) that starts after the arrival of the
-  // current statement. Statements that have arrived together share one.
+  // current statement. Statements of one transaction that have arrived together share one.
   [[nodiscard]] uint64_t get_required_confirmation_number() const;
   // Whether the transaction has started a plan.
   [[nodiscard]] bool has_started() const { return has_started_; }

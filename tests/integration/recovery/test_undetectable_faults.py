@@ -98,3 +98,35 @@ def test_stopped_clocks_extend_lease(
         set_clock_offsets(tmp_path, name, wall_offset=offset, monotonic_offset=offset)
     cluster.signal_nodes(signal.SIGCONT, *paused_nodes)
     check_promise(future.result().rows != [(0,)], "expected the committed row or an error")
+
+
+def test_transactions_of_one_message_confirm_lease(
+        start_partitioned_cluster, tmp_path, monkeypatch):
+    """P6: a transaction calls no function that is older than what its predecessor has read."""
+    name = "coordinator-2"
+    set_clock_offsets(tmp_path, name)
+    for variable, value in build_clock_fault_environment(tmp_path).items():
+        monkeypatch.setenv(variable, value)
+    cluster = start_partitioned_cluster(workers=3, shards=1)
+    writer, reader = cluster.open_session(0), cluster.open_session(1)
+    writer.run_query(FUNCTION.format(0) + """;
+        CREATE TABLE items (amount int); INSERT INTO items VALUES (0);
+        CREATE PROCEDURE read_numbers(INOUT stored int, INOUT called int) LANGUAGE plpgsql AS $$
+        BEGIN
+            PERFORM pg_sleep(0.05), get_number(); COMMIT;
+            SELECT amount INTO stored FROM items; COMMIT;
+            called := get_number();
+        END $$""")
+    time.sleep(1)
+    assert reader.run_query("CALL read_numbers(0, 0)") == [(0, 0)]
+    future = reader.start_query("CALL read_numbers(0, 0)", delay_seconds=0.02)
+    pause_time = time.monotonic_ns()
+    cluster.pause_nodes(name)
+    reachable_nodes = [name, *cluster.list_nodes("worker")]
+    cluster.block_links([name], sorted(set(cluster.list_nodes()) - set(reachable_nodes)))
+    writer.run_query(FUNCTION.format(1))
+    writer.run_query("UPDATE items SET amount = 1")
+    offset = pause_time - time.monotonic_ns()
+    set_clock_offsets(tmp_path, name, wall_offset=offset, monotonic_offset=offset)
+    cluster.signal_nodes(signal.SIGCONT, name)
+    check_promise(future.result().rows != [(1, 0)], "expected the new function after the new row")
