@@ -34,16 +34,12 @@ computed once for both relations, so that rewrite converts its rows into the man
 Rows without a primary key keep their generated keys in a rewrite, so that the manifest of a second lost rewrite recognizes them.
 Release 0.1 generated equal keys on different shards, so the keys of a relation that can be that old get their shard's id appended.
 
-The earlier methods remain for three cases: a record of 0.6, a shard that loses the repair itself, and new keys that no chained manifest covers.
+The earlier methods remain for three cases: a record of 0.6, a shard that loses the repair itself, and a redistribution after another lost rewrite has given the rows new random keys.
 
-## Keys that a replay cannot repeat
+## Keys that do not identify a row
 
-A replay draws other random or `serial` keys than the rewrite did, so the manifest of a later redistribution does not recognize its rows. Such a rewrite therefore always writes a manifest with whole rows,
-which maps each old key to the new one. If `ADD PRIMARY KEY` makes a key of an earlier column, its retired source is that map. While the record is not archived, a redistribution joins its source with the map,
-and writes a chained manifest: the old keys, on the shards that receive the rows.
-
-The replay of the first rewrite omits the rows that the chained manifest lists. Those that it converts are then on no intact shard, so the redistribution copies all of them, and treats its other rows as usual.
-A change of a primary key between the two rewrites counts as a deletion and an insertion, of which the first can be lost.
+A manifest lists keys, and so does not recognize a row whose key [a lost update has changed](bugs/lost-key-update-hides-rows.md). After the replay of a redistribution, the repair therefore compares
+the lagging sources with the table, and saves the rows that it does not find. A [chained manifest](bugs/random-keys-before-redistribution.md) for random keys had the same flaw, and was removed.
 
 ## Older copies
 

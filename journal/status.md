@@ -13,7 +13,8 @@ the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bu
 B and W ids are those of the list of known bugs and promises at 0.4.
 
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
-  - Random keys before two lost redistributions: [the chained manifest](bugs/random-keys-before-redistribution.md) covers one, and carrying it through further rewrites is untried.
+  - Random keys before a lost redistribution: [two attempts failed](bugs/random-keys-before-redistribution.md), the second with a chained manifest.
+  - [A lost update of primary keys](bugs/lost-key-update-hides-rows.md) before a lost redistribution: omitted rows are saved, but others are repeated. A row identity that survives such an update is untried.
   - Stopped clocks: [reads and writes are confirmed](confirmation-rounds.md), and so are [cached definitions](bugs/stopped-clocks-extend-definition-lease.md), except [the bootstrap superuser's sequences](bugs/stopped-clocks-keep-sequence-range.md) and during an outage of shard 0. Not confirmed is a snapshot whose coordinator and worker [both stop during its rounds](bugs/stopped-clock-breaks-snapshot-order.md).
   - A clock's step just before a partition: [limiting the rise failed](bugs/clock-step-inverts-feed.md). Following only the median clock at once is untried.
   - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans: [attempts](bugs/cursor-keeps-time-zone.md) at both failed. The remaining volatile calls, and an unquoted body of 0.5 that [calls two overloads](bugs/view-of-0-5-calls-both-overloads.md).
@@ -21,7 +22,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), an [older copy](bugs/older-copy-before-redistribution.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
 - **A change of roles in doubt blocks unrelated statements.** [Other DDL no longer does](bugs/ddl-in-doubt-blocks-lookups.md). An attempt without announcements failed. A catalog row for each role is untried.
 - **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.
-- The repair after an abandonment had lost data in each of the seven independent runs that tested it.
+- The repair after an abandonment had lost data in each of the eight independent runs that tested it.
 - A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
 - Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
 - The generators of nested statements and events have run about 1,350 and 7,200 seeds. The simulation's model has no triggers or functions.

@@ -11,4 +11,4 @@ A conversion that read a random column counted as repeatable. A sequence skipped
 
 **Cost:** In those cases the rows pass through one shard, and the intact shards' later changes are only in `NAME_unconverted`.
 
-**Tests:** `AbandonmentRepair.KeepsEachRowOnceIfNoManifestIdentifiesIt`. With the fix, the simulation had each row once in all of 3,900 tables.
+**Tests:** `AbandonmentRepair.KeepsEachRowOnceIfNoManifestIdentifiesIt`. With the fix and the [chained manifest](random-keys-before-redistribution.md), since removed, the simulation had each row once in all of 3,900 tables.

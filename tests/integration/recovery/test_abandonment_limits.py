@@ -113,30 +113,69 @@ def test_unrepeatable_rewrite_sets_rows_aside(start_cluster):
     check_equal(run_until_success(session, "SELECT count(*) FROM orders"), [(200,)])
 
 
-def check_updates_after_random_keys(cluster, redistribution_count):
+@known_bug
+def test_random_keys_before_redistribution_lose_updates(start_cluster):
+    """REP-13: intact shards keep their updates after lost rewrites with random keys."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
     session = cluster.open_session()
     session.run_query(CREATION)
     session.run_query("SELECT create_distributed_table('orders', 'id')")
     statements = [
         "ALTER TABLE orders ALTER id TYPE uuid USING gen_random_uuid()",
-        *["ALTER TABLE orders ALTER id TYPE text USING id || 'x'"] * redistribution_count,
+        "ALTER TABLE orders ALTER id TYPE text",
         "UPDATE orders SET tenant = 0",
     ]
     lose_statements(cluster, session, statements, catalog_loses_commits=False)
     check_equal(run_until_success(session, "SELECT min(tenant), count(*) FROM orders"), [(0, 200)])
 
 
-def test_random_keys_before_redistribution_lose_updates(start_cluster):
-    """REP-13: intact shards keep their updates after lost rewrites with random keys."""
+def lose_key_update(cluster, has_lost_key):
+    """Loses a change of the primary keys and a distribution. Returns a session and table names."""
+    session = cluster.open_session()
+    # Some of these tables start on a shard that loses the statements.
+    names = [f"orders_{index}" for index in range(16)]
+    creation = CREATION
+    statements = ["UPDATE orders SET id = id - 1", DISTRIBUTION]
+    if has_lost_key:
+        creation += "; ALTER TABLE orders DROP id"
+        statements.insert(0, "ALTER TABLE orders ADD id serial PRIMARY KEY")
+    for name in names:
+        session.run_query(creation.replace("orders", name))
+    statements = [text.replace("orders", name) for name in names for text in statements]
+    lose_statements(cluster, session, statements, catalog_loses_commits=False)
+    return session, names
+
+
+def check_each_row_once(session, names):
+    query = "SELECT count(*), count(DISTINCT tenant) FROM "
+    counts = [run_until_success(session, query + name) for name in names]
+    check_equal(counts, [[(200, 200)]] * len(names))
+
+
+def test_update_of_lost_serial_key_keeps_each_row_once(start_cluster):
+    """REP-13: the replay does not identify rows by keys that a lost rewrite has drawn."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
-    check_updates_after_random_keys(cluster, redistribution_count=1)
+    check_each_row_once(*lose_key_update(cluster, has_lost_key=True))
+
+
+def test_lost_key_update_saves_omitted_rows(start_cluster):
+    """REP-13: a row whose key a manifest lists for another row is in NAME_unconverted."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    session, names = lose_key_update(cluster, has_lost_key=False)
+    for name in names:
+        rows = run_until_success(session, f"SELECT tenant FROM {name}")
+        saved_name = f"{name}_unconverted"
+        if run_until_success(session, f"SELECT 1 FROM pg_tables WHERE tablename = '{saved_name}'"):
+            saved_rows = run_until_success(session, f"SELECT tenant::int FROM {saved_name}")
+            rows = [*rows, *saved_rows]
+        check_equal(sorted(set(rows)), [(tenant,) for tenant in range(5001, 5201)])
 
 
 @known_bug
-def test_random_keys_before_two_redistributions_lose_updates(start_cluster):
-    """REP-13: the same holds if a further lost rewrite changes the shards again."""
+def test_lost_key_update_repeats_and_omits_rows(start_cluster):
+    """REP-13: a table has each row once after a lost update of its keys and a lost distribution."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
-    check_updates_after_random_keys(cluster, redistribution_count=2)
+    check_each_row_once(*lose_key_update(cluster, has_lost_key=False))
 
 
 def test_dropped_table_keeps_former_rows(start_cluster):

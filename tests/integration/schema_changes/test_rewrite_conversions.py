@@ -46,7 +46,7 @@ def test_immutable_conversion_of_distribution_column_runs_once(server, key_claus
     ],
 )
 def test_redistribution_after_volatile_key_keeps_rows(database, key_change):
-    """In one transaction, the first rewrite is pending, so the second writes a chained manifest."""
+    """A distribution in the transaction that has added the primary key keeps each row's key."""
     session = database.open_session()
     session.run_query(
         "CREATE TYPE status AS ENUM ('open'); CREATE DOMAIN price AS numeric NOT NULL;"

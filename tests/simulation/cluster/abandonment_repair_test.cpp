@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <set>
 
 #include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/locks/lock_announcements.pb.h"
@@ -55,6 +56,11 @@ class AbandonmentRepair : public LostMember {
   }
   void abandon_lost_workers() {
     for (WorkerNode* worker : lost) ASSERT_EQ(abandon_worker(*worker), "");
+  }
+
+  bool has_unconverted_rows(const std::string& name) {
+    return run_with_retries(fmt::format(
+               "SELECT count(*) FROM pg_tables WHERE tablename = '{}_unconverted'", name)) == "1";
   }
 
   int table_count = kTableCount;
@@ -505,6 +511,11 @@ struct RewriteCase {
 
 void PrintTo(const RewriteCase& rewrite, std::ostream* stream) { *stream << rewrite.name; }
 
+// The cases that redistribute a table with a primary key.
+const std::set<std::string> kCasesWithSavedRows{"GlobalKey",          "Concurrent",
+                                                "VolatileKey",        "VolatileChain",
+                                                "KeyFromOtherColumn", "KeyFromImmutableFunction"};
+
 // The second parameter is whether shard 0 loses commits.
 class LostRewrite : public AbandonmentRepair,
                     public testing::WithParamInterface<std::tuple<RewriteCase, bool>> {};
@@ -560,9 +571,14 @@ TEST_P(LostRewrite, KeepsEachRowOnceAndTheWritesOfIntactShards) {
         "SELECT count(*) FROM {{0}} a JOIN (SELECT DISTINCT {0} FROM {{0}} OFFSET 0) b USING ({0})",
         rewrite.column);
     EXPECT_EQ(run_on_table(lookup, index), "57");
+    if (!has_unconverted_rows(fmt::format("t{}", index))) continue;
+    EXPECT_TRUE(kCasesWithSavedRows.contains(rewrite.name));
+    // No unchanged row is saved.
+    EXPECT_EQ(run_on_table("SELECT count(*) FROM {0}_unconverted saved JOIN {0} ON saved.tenant = "
+                           "{0}.tenant::text AND saved.number = {0}.number::text",
+                           index),
+              "0");
   }
-  EXPECT_EQ(run_with_retries("SELECT count(*) FROM pg_tables WHERE tablename ~ 'unconverted'"),
-            "0");
 }
 
 std::vector<RewriteCase> list_rewrite_cases() {
@@ -573,8 +589,6 @@ std::vector<RewriteCase> list_rewrite_cases() {
   const std::string undistribution = "SELECT undistribute_table('{0}')";
   const std::string widening = "ALTER TABLE {0} ALTER number TYPE numeric";
   const std::string randomization = "ALTER TABLE {0} ALTER id TYPE uuid USING gen_random_uuid()";
-  const std::string conversion = "ALTER TABLE {0} ALTER id TYPE text";
-  const std::string update_by_number = "UPDATE {0} SET tenant = -number";
   const std::string key = "PRIMARY KEY";
   return {
       {"GlobalKey", key, false, {update, distribution}, "tenant"},
@@ -588,24 +602,6 @@ std::vector<RewriteCase> list_rewrite_cases() {
       {"VolatileKey", key, true, {randomization}, "id"},
       {"VolatileWithoutKey", "", true, {randomization, widening}, "id"},
       {"VolatileChain", key, true, {randomization, widening}, "id"},
-      {"VolatileKeyThenConversion", key, true, {randomization, conversion}, "id"},
-      {"VolatileKeyThenChain",
-       key,
-       true,
-       {randomization, widening, conversion, widening + "(9)"},
-       "id"},
-      {"VolatileKeyTwice", key, true, {randomization, randomization}, "id"},
-      {"VolatileKeysInOneTransaction", key, true, {randomization + ";" + conversion}, "id"},
-      {"VolatileKeyThenDistribution",
-       key,
-       false,
-       {randomization, update_by_number, distribution},
-       "tenant"},
-      {"VolatileKeyThenConcurrent",
-       key,
-       false,
-       {randomization, concurrent_distribution, widening},
-       "tenant"},
       {"KeyFromOtherColumn",
        key,
        true,
@@ -689,30 +685,62 @@ INSTANTIATE_TEST_SUITE_P(AbandonmentRepair, LostRewrite,
                                   (std::get<1>(info.param) ? "LostInCatalog" : "");
                          });
 
-std::vector<RewriteCase> list_serial_cases() {
-  const std::string serial = "ALTER TABLE {0} ADD code serial";
-  const std::string distribution = "SELECT create_distributed_table('{0}', 'code')";
-  return {
-      {"SerialKey", "", false, {serial + " PRIMARY KEY", distribution}, "code"},
-      {"SerialColumnThenKey",
-       "",
-       false,
-       {serial, "ALTER TABLE {0} ADD PRIMARY KEY (code)", distribution,
-        "ALTER TABLE {0} ALTER number TYPE numeric"},
-       "code"},
-      {"SerialKeyOfDistributedTable",
-       "",
-       true,
-       {serial + " PRIMARY KEY", "ALTER TABLE {0} ALTER id TYPE bigint USING tenant"},
-       "id"},
-  };
+TEST_F(AbandonmentRepair, SavesTheRowsThatALostKeyUpdateHides) {
+  const std::string update = "UPDATE {0} SET id = id - 1;";
+  const std::string distribution = "SELECT create_distributed_table('{0}', 'tenant');";
+  const std::vector<std::string> cases{
+      update + distribution,
+      update + "SELECT create_distributed_table('{0}', 'id')",
+      "UPDATE {0} SET id = id - 1, tenant = tenant - 1;" + distribution,
+      "ALTER TABLE {0} ALTER id TYPE bigint;" + update + distribution,
+      update + "ALTER TABLE {0} ALTER id TYPE text USING id || 'x';" + distribution,
+      update + distribution + "ALTER TABLE {0} ALTER tenant TYPE numeric"};
+  // Only some of the tables are on a shard that loses commits.
+  table_count = 4 * static_cast<int>(cases.size());
+  run_for_each_table(
+      "CREATE TABLE {0} (id int PRIMARY KEY, tenant int, number int);"
+      "INSERT INTO {0} SELECT id, id + 5000, id FROM generate_series(1, 60) id");
+  stop_lagging_worker();
+  for (int index = 0; index < table_count; ++index) {
+    const std::string& text = cases[index % cases.size()];
+    ASSERT_EQ(run_with_retries(fmt::format(fmt::runtime(text), fmt::format("t{}", index))), "");
+  }
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(30s);
+  int saved_table_count = 0;
+  for (int index = 0; index < table_count; ++index) {
+    const std::string name = fmt::format("t{}", index);
+    std::string rows = "SELECT number FROM " + name;
+    if (has_unconverted_rows(name)) {
+      rows += fmt::format(" UNION SELECT number::int FROM {}_unconverted", name);
+      ++saved_table_count;
+    }
+    EXPECT_EQ(run_with_retries(fmt::format("SELECT count(DISTINCT number) FROM ({}) r", rows)),
+              "60")
+        << cases[index % cases.size()];
+  }
+  EXPECT_GT(saved_table_count, 0);
 }
 
-// If the catalog lost the new sequence, these rewrites would be undone.
-INSTANTIATE_TEST_SUITE_P(SerialKeys, LostRewrite,
-                         testing::Combine(testing::ValuesIn(list_serial_cases()),
-                                          testing::Values(false)),
-                         [](const auto& info) { return std::get<0>(info.param).name; });
+TEST_F(AbandonmentRepair, SavesNoRowOfAnUnchangedTable) {
+  run_for_each_table(
+      "CREATE TYPE status_{0} AS ENUM ('open');"
+      "CREATE TABLE {0} (key int PRIMARY KEY, digest int, note json, status status_{0}, fee int);"
+      "INSERT INTO {0} SELECT id, id % 7, CASE WHEN id > 9 THEN '[1]'::json END, 'open', id"
+      " FROM generate_series(1, 60) id; ALTER TABLE {0} ADD rate real DEFAULT 0.1");
+  std::swap(lagging, other);
+  stop_lagging_worker();
+  run_for_each_table("ALTER TABLE {0} DROP fee; SELECT create_distributed_table('{0}', 'digest')");
+  run_for_each_table("ALTER TABLE {0} ALTER digest TYPE numeric(9, 2), ALTER key TYPE bigint");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(30s);
+  for (int index = 0; index < table_count; ++index) {
+    EXPECT_EQ(run_with_retries(fmt::format("SELECT count(*) FROM t{}", index)), "60");
+    EXPECT_FALSE(has_unconverted_rows(fmt::format("t{}", index)));
+  }
+}
 
 TEST_F(AbandonmentRepair, KeepsEachRowOnceIfNoManifestIdentifiesIt) {
   const std::string randomization = "ALTER TABLE {0} ALTER id TYPE text USING gen_random_uuid();";

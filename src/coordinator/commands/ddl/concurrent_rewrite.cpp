@@ -265,7 +265,6 @@ Task<> rewrite_table_concurrently(SessionContext& session, DescriptorPtr table,
   co_await lock_on_shards(session, *table);
   session.progress.start_phase("replacing table");
   co_await copy.copy_changed_rows();
-  if (copy.has_copied_rows()) co_await load_chained_manifest(session, record, /*manifest=*/nullptr);
   co_await retire_rewritten_relation(session, std::move(record), copy.has_copied_rows());
   co_await session.catalog.replace_entry(*table, std::move(changed));
 }

@@ -53,10 +53,6 @@ Task<> remove_rewrite(SessionContext& session, const RewriteRecord& record, bool
     const RelationDescriptor manifest = describe_manifest(record);
     co_await drop_unused_relation(session, manifest, table);
   }
-  if (record.chained_manifest_id != 0) {
-    const RelationDescriptor manifest = describe_chained_manifest(record);
-    co_await drop_unused_relation(session, manifest, table);
-  }
   if (table && table->id != record.source.id && record.has_retired_source) {
     co_await archive_rewrite(session, record);
   } else {

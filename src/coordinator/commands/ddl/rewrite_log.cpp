@@ -66,8 +66,7 @@ std::string encode_fields(const Row& fields) {
 
 // A row of the two descriptors and then pairs: a column index or a setting's name, and its text.
 // A single last field stands for `has_retired_source`. It is NULL in release 0.6, which ignores its
-// value, and otherwise a row of `manifest_id`, `transaction_timestamp` and `entries`. After
-// release 0.7, that row ends with three integers: `has_volatile_key` and the ids of the chain.
+// value, and otherwise a row of `manifest_id`, `transaction_timestamp` and `entries`.
 std::string encode_record(const RewriteRecord& record) {
   Row fields{Value::from_string(encode_relation_descriptor(record.source)),
              Value::from_string(encode_relation_descriptor(record.target))};
@@ -81,9 +80,6 @@ std::string encode_record(const RewriteRecord& record) {
                                                : Value()};
     for (const auto& [oid, entry] : record.entries)
       extension.push_back(Value::from_string(encode_relation_descriptor(*entry)));
-    for (const uint64_t number : {static_cast<uint64_t>(record.has_volatile_key),
-                                  record.chained_manifest_id, record.chain_start_id})
-      extension.push_back(Value::from_integer(static_cast<int64_t>(number)));
     fields.push_back(Value::from_string(encode_fields(extension)));
   }
   return encode_fields(fields);
@@ -108,15 +104,7 @@ RewriteRecord decode_record(std::string_view bytes) {
   const Row extension = decode_row(fields.back().get_string());
   record.manifest_id = extension[0].get_integer();
   if (!extension[1].is_null()) record.transaction_timestamp = extension[1].get_integer();
-  std::span<const Value> entries = std::span(extension).subspan(2);
-  if (!entries.empty() && entries.back().get_kind() == ValueKind::kInteger) {
-    const std::span<const Value> numbers = entries.last(3);
-    record.has_volatile_key = numbers[0].get_integer() != 0;
-    record.chained_manifest_id = numbers[1].get_integer();
-    record.chain_start_id = numbers[2].get_integer();
-    entries = entries.first(entries.size() - numbers.size());
-  }
-  for (const Value& field : entries) {
+  for (const Value& field : std::span(extension).subspan(2)) {
     const auto entry =
         std::make_shared<RelationDescriptor>(decode_relation_descriptor(field.get_string()));
     record.entries[entry->oid] = entry;
@@ -295,18 +283,6 @@ Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,
     }
   }
   co_return list_values(std::move(records));
-}
-
-Task<std::optional<RewriteRecord>> find_pending_rewrite(SessionContext& session,
-                                                        const RelationDescriptor& table) {
-  if (!table.origin.is_rewrite) co_return std::nullopt;
-  const auto plan = plan_on_shard(
-      "SELECT record FROM rewrites WHERE table_oid = $1 AND target_id = $2", /*shard_id=*/0);
-  Row key{Value::from_integer(table.oid), Value::from_integer(static_cast<int64_t>(table.id))};
-  const std::optional<Row> row =
-      co_await session.transaction.run_plan(plan, std::move(key), IsolationLevel::kReadCommitted);
-  if (!row) co_return std::nullopt;
-  co_return decode_record(row->front().get_string());
 }
 
 Task<std::vector<RewriteRecord>> list_catalog_rewrites(SessionContext& session) {

@@ -41,12 +41,6 @@ struct RewriteRecord {
   SessionCatalog::EntryMap entries{};
   // now(). Releases up to 0.6 recorded neither this nor `entries`.
   std::optional<int64_t> transaction_timestamp{};
-  // A replay can compute other primary keys. The manifest then has whole rows.
-  bool has_volatile_key = false;
-  // 0 if it has none. Otherwise the chained manifest has the keys of the source of the rewrite
-  // whose target is `chain_start_id`.
-  RelationId chained_manifest_id = 0;
-  RelationId chain_start_id = 0;
 };
 
 // False if `source` is temporary or new, so that no earlier commit has written its rows.
@@ -60,10 +54,6 @@ Task<> retire_rewritten_relation(SessionContext& session, RewriteRecord record, 
 // Returns the rewrites of `table` that any shard has recorded, in any order.
 Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,
                                                      const RelationDescriptor& table);
-// Returns the rewrite that has created the relation `table`, unless it is archived. It sees those
-// of the session's transaction.
-Task<std::optional<RewriteRecord>> find_pending_rewrite(SessionContext& session,
-                                                        const RelationDescriptor& table);
 // Returns the rewrites of all tables that the catalog's shard has recorded and not archived.
 Task<std::vector<RewriteRecord>> list_catalog_rewrites(SessionContext& session);
 // Returns the sources of the rewrites that the catalog's shard has lost. Stores them in

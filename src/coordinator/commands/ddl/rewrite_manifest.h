@@ -6,10 +6,6 @@
 // of the target. It has a row for each of them, on that shard and under the source's key, and never
 // changes. So a replay copies exactly the rows that no remaining shard lists, whatever has become
 // of the others. It is dropped together with the source.
-//
-// If an earlier rewrite has drawn the source's primary keys, its replay draws others, which no
-// manifest lists. While that rewrite can be lost, a redistribution therefore also writes a chained
-// manifest, which lists the same rows under the keys that they had before that rewrite.
 namespace tessera {
 
 enum class ManifestKind : uint8_t {
@@ -20,13 +16,10 @@ enum class ManifestKind : uint8_t {
   // The same rows. That column's conversion calls an immutable stored function, which must run
   // once for each row, so the target takes its values from them.
   kComputedKeys,
-  // That column or the primary key can get another value each time. So the rows have all converted
+  // That column's conversion can give another value each time. So the rows have all converted
   // values, and the target is loaded from them.
   kRows,
 };
-
-// Returns the value for `record.has_volatile_key`, which choose_manifest_kind reads.
-Task<bool> has_volatile_key(SessionContext& session, const RewriteRecord& record);
 
 Task<ManifestKind> choose_manifest_kind(SessionContext& session, const RewriteRecord& record);
 
@@ -37,13 +30,5 @@ RelationDescriptor describe_manifest(const RewriteRecord& record,
 // Sets `record.manifest_id`, and creates that relation from the source's rows.
 Task<RelationDescriptor> load_manifest(SessionContext& session, RewriteRecord& record,
                                        ManifestKind kind);
-
-// `record.chained_manifest_id` is not 0.
-RelationDescriptor describe_chained_manifest(const RewriteRecord& record);
-
-// Creates the chained manifest and sets its ids in `record`, if that needs one. The source is
-// locked. Unless `manifest` is null, it supplies the distribution values.
-Task<> load_chained_manifest(SessionContext& session, RewriteRecord& record,
-                             DescriptorPtr manifest);
 
 }  // namespace tessera

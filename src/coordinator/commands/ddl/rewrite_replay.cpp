@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <iterator>
 #include <memory>
+#include <utility>
 
 #include "catalog/entry_types.h"
 #include "catalog/object_dependencies.h"
@@ -28,8 +29,6 @@
 namespace tessera {
 namespace {
 
-// A statement's text lists the keys of the rows whose conversion fails.
-constexpr size_t kMaxFailingKeyBytes = size_t{1} << 20;
 constexpr size_t kProbeBatchRowCount = 256;
 
 // Other entries of the catalog must agree with these parts of a table.
@@ -112,6 +111,18 @@ bool has_word(std::string_view text, std::string_view word) {
       return true;
   }
   return false;
+}
+
+// Whether `record` leaves the text of each value in the column `index` unchanged.
+bool preserves_column_text(const RewriteRecord& record, uint32_t index) {
+  const ColumnDescriptor& old_column = record.source.columns[index];
+  const ColumnDescriptor& new_column = record.target.columns[index];
+  const auto conversion = record.new_values.find(index);
+  if (conversion != record.new_values.end() && conversion->second != format_name(old_column.name))
+    return false;
+  return old_column.type == new_column.type ||
+         (is_integer_type(old_column.type.id) &&
+          (is_integer_type(new_column.type.id) || new_column.type.id == TypeId::kText));
 }
 
 class EmptyStream final : public ShardStream {
@@ -379,7 +390,7 @@ Task<std::vector<std::string>> RewriteReplay::list_failing_keys(const Step& step
               conversion, std::move(parameters), filter, /*allows_whole_statement=*/false));
         } catch (const SqlError& error) {
           key_bytes += row.back().get_string().size();
-          if (is_repeatable_failure(error) || key_bytes > kMaxFailingKeyBytes) throw;
+          if (is_repeatable_failure(error) || key_bytes > kMaxListedKeyBytes) throw;
           keys.emplace_back(row.back().get_string());
         }
       }
@@ -393,7 +404,6 @@ Task<> RewriteReplay::run_copy(const Step& step, RelationDescriptor source,
                                RelationDescriptor target, RowCopyOptions options,
                                ShardDispatcher& dispatcher) {
   const RewriteRecord& record = *step.record;
-  if (&step == chain_.first_step) options.manifests.push_back(chain_.manifest);
   options.omitted_keys = failing_keys_;
   options.keeps_row_keys = record.keeps_row_keys();
   options.qualifies_row_keys = record.has_ambiguous_keys();
@@ -403,68 +413,15 @@ Task<> RewriteReplay::run_copy(const Step& step, RelationDescriptor source,
   co_await count_affected_rows(session_.transaction.start_execution(plan, {}, dispatcher));
 }
 
-Task<std::optional<std::vector<ShardId>>> RewriteReplay::find_missing_manifest_shards(
-    const Step& step, const RelationDescriptor& manifest) {
-  std::vector<ShardId> missing_ids = co_await list_shards_without_relation(
-      session_.loop, manifest.id,
-      list_relation_shards(manifest, session_.loop.cluster_view.get_shard_count()));
-  // It lacks the rows that an earlier repair has copied.
-  if (!std::ranges::includes(step.target_shard_ids, missing_ids)) co_return std::nullopt;
-  co_return missing_ids;
-}
-
-Task<> RewriteReplay::start_chain(const Step& step) {
-  const RewriteRecord& record = *step.record;
-  if (!has_original_keys_ || !has_unstable_key(record.target)) co_return;
-  const auto last_step = std::find_if(steps_.rbegin(), steps_.rend(), [](const Step& other) {
-    return other.record->changes_shards();
-  });
-  if (last_step == steps_.rend() || last_step->record->chain_start_id != record.target.id)
-    co_return;
-  if (record.changes_shards()) {
-    const RelationDescriptor own_manifest = describe_manifest(record);
-    if (!co_await find_missing_manifest_shards(step, own_manifest)) co_return;
-  }
-  const auto manifest =
-      std::make_shared<RelationDescriptor>(describe_chained_manifest(*last_step->record));
-  std::optional<std::vector<ShardId>> missing_ids =
-      co_await find_missing_manifest_shards(*last_step, *manifest);
-  if (!missing_ids) co_return;
-  chain_ = {&step, &*last_step, manifest, std::move(*missing_ids)};
-  co_await change_on_shards(session_, {manifest->id, 0, manifest->version},
-                            chain_.missing_shard_ids);
-}
-
-Task<> RewriteReplay::finish_chain(const Step& step, RelationDescriptor target) {
-  const RelationDescriptor& source = step.record->source;
-  const std::vector<ShardId>& new_key_shard_ids = chain_.first_step->target_shard_ids;
-  ShardDispatcher& transaction = session_.transaction.get_distributed_transaction();
-  // The other shards' rows have their original keys. Without a manifest, those determine the shard.
-  if (!co_await try_copy_by_manifest(step, target)) {
-    InsertFilter filter(transaction, target.id, step.target_shard_ids);
-    for (const ShardId shard_id : list_input_shards(step)) {
-      if (std::ranges::binary_search(new_key_shard_ids, shard_id)) continue;
-      co_await run_copy(step, select_relation_shard(source, shard_id), target, {}, filter);
-    }
-  }
-  // The next step reads only the shards that lack this target.
-  if (&step != &steps_.back()) target.placement = {.shard_id = step.target_shard_ids.front()};
-  for (const ShardId shard_id : new_key_shard_ids)
-    co_await run_copy(step, select_relation_shard(source, shard_id), target, {}, transaction);
-  has_displaced_rows_ = true;
-  co_await change_on_shards(session_, {chain_.manifest->id, chain_.manifest->version, 0},
-                            chain_.missing_shard_ids);
-}
-
 Task<bool> RewriteReplay::try_copy_by_manifest(const Step& step, RelationDescriptor target) {
   const RewriteRecord& record = *step.record;
-  const bool ends_chain = &step == chain_.last_step;
-  if (record.manifest_id == 0 || !record.changes_shards() || (!has_original_keys_ && !ends_chain))
-    co_return false;
+  if (record.manifest_id == 0 || !has_original_keys_) co_return false;
   const auto manifest = std::make_shared<RelationDescriptor>(describe_manifest(record));
-  const std::optional<std::vector<ShardId>> missing_ids =
-      co_await find_missing_manifest_shards(step, *manifest);
-  if (!missing_ids) co_return false;
+  const std::vector<ShardId> missing_ids = co_await list_shards_without_relation(
+      session_.loop, manifest->id,
+      list_relation_shards(*manifest, session_.loop.cluster_view.get_shard_count()));
+  // It lacks the rows that an earlier repair has copied.
+  if (!std::ranges::includes(step.target_shard_ids, missing_ids)) co_return false;
 
   // One statement reads both relations on all of their shards.
   RelationDescriptor source = strip_table(record.source);
@@ -473,16 +430,15 @@ Task<bool> RewriteReplay::try_copy_by_manifest(const Step& step, RelationDescrip
   if (&step == &steps_.front())
     co_await change_on_shards(session_, {source.id, 0, source.version},
                               step.missing_source_shard_ids);
-  co_await change_on_shards(session_, {manifest->id, 0, manifest->version}, *missing_ids);
+  co_await change_on_shards(session_, {manifest->id, 0, manifest->version}, missing_ids);
   const bool is_last = &step == &steps_.back();
   // The next step reads only the shards that lack this target.
   if (!is_last) target.placement = {.shard_id = step.target_shard_ids.front()};
   RowCopyOptions options{.skips_existing_keys = is_last && keeps_primary_key(record),
-                         .manifests = {manifest}};
-  if (ends_chain) options.omitted_shard_ids = chain_.first_step->target_shard_ids;
+                         .manifest = manifest};
   co_await run_copy(step, std::move(source), std::move(target), std::move(options),
                     session_.transaction.get_distributed_transaction());
-  co_await change_on_shards(session_, {manifest->id, manifest->version, 0}, *missing_ids);
+  co_await change_on_shards(session_, {manifest->id, manifest->version, 0}, missing_ids);
   has_displaced_rows_ = true;
   co_return true;
 }
@@ -572,11 +528,8 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations,
     const std::vector<ShardId> shard_ids = list_input_shards(step);
     co_await save_unconverted_rows(session_, table_, record.source, shard_ids, failing_keys_);
   }
-  if (restarted_step_ == nullptr) co_await start_chain(step);
   if (restarted_step_ != nullptr) {
     co_await copy_all_rows(step, target);
-  } else if (&step == chain_.last_step) {
-    co_await finish_chain(step, target);
   } else if (!co_await try_copy_by_manifest(step, target)) {
     co_await copy_by_shard(step, target);
   }
@@ -606,6 +559,39 @@ Task<> RewriteReplay::copy_rows(const Violations& violations, bool saves_failing
     co_await run_step(step, violations, saves_failing_rows);
   }
   session_.catalog.set_recorded_entries({});
+  co_await save_unidentified_rows();
+}
+
+std::vector<uint32_t> RewriteReplay::list_preserved_columns(const Step& step) const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < step.record->source.columns.size(); ++index) {
+    const auto preserves_column = [index](const Step& later) {
+      return preserves_column_text(*later.record, index);
+    };
+    if (!table_.columns[index].is_dropped &&
+        std::all_of(&step, &steps_.back() + 1, preserves_column))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+Task<> RewriteReplay::save_unidentified_rows() {
+  const auto has_primary_key = [](const Step& step) {
+    return !step.record->source.primary_key.empty() || !step.record->target.primary_key.empty();
+  };
+  // An UPDATE cannot change a generated key.
+  if (std::ranges::none_of(steps_, has_primary_key)) co_return;
+  for (const Step& step : steps_) {
+    const bool precedes_distribution =
+        std::any_of(&step, &std::as_const(steps_).back() + 1, [](const Step& later) {
+          return later.record->changes_shards() && later.record->target.is_hash_distributed();
+        });
+    // From `restarted_step_` on, copy_all_rows has copied or saved each row.
+    if (!precedes_distribution || &step == restarted_step_) break;
+    const std::vector<uint32_t> column_indexes = list_preserved_columns(step);
+    co_await save_missing_rows(session_, table_, step.record->source, step.stale_source_shard_ids,
+                               column_indexes);
+  }
 }
 
 Task<> RewriteReplay::save_earlier_rows() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -65,16 +64,6 @@ class RewriteReplay {
     // All shards on which the source exists.
     std::vector<ShardId> stored_source_shard_ids{};
   };
-  // The first step omits the rows that the chained manifest of the last one lists. So the rows with
-  // new keys, which stay on the first step's target shards, are on no shard that has the last
-  // target.
-  struct Chain {
-    const Step* first_step = nullptr;
-    const Step* last_step = nullptr;
-    DescriptorPtr manifest;
-    // The first step creates it there, without rows.
-    std::vector<ShardId> missing_shard_ids;
-  };
   struct LaterRelation {
     const RelationDescriptor* relation = nullptr;
     // Those on which it exists.
@@ -104,15 +93,6 @@ class RewriteReplay {
   Task<std::vector<std::string>> list_failing_keys(const Step& step, RelationDescriptor target);
   Task<> run_copy(const Step& step, RelationDescriptor source, RelationDescriptor target,
                   RowCopyOptions options, ShardDispatcher& dispatcher);
-  // Returns the shards that lack `manifest`, which belongs to `step`, or nothing if it cannot tell
-  // which rows the other shards have.
-  Task<std::optional<std::vector<ShardId>>> find_missing_manifest_shards(
-      const Step& step, const RelationDescriptor& manifest);
-  // If `step` gives its rows other keys than the rewrite did, and the last redistribution has a
-  // usable chained manifest for them, sets `chain_`.
-  Task<> start_chain(const Step& step);
-  // Copies the rows of that redistribution.
-  Task<> finish_chain(const Step& step, RelationDescriptor target);
   // Copies the rows that the manifest lacks. Returns false if `step` has no usable manifest.
   Task<bool> try_copy_by_manifest(const Step& step, RelationDescriptor target);
   // Copies each row of list_input_shards. The rows that the targets have from the rewrite are saved
@@ -121,6 +101,11 @@ class RewriteReplay {
   // Copies the rows that belong to the shards which lack `target`.
   Task<> copy_by_shard(const Step& step, RelationDescriptor target);
   Task<> run_step(const Step& step, const Violations& violations, bool saves_failing_rows);
+  // Returns the indexes of the columns whose text neither `step` nor a later one changes.
+  [[nodiscard]] std::vector<uint32_t> list_preserved_columns(const Step& step) const;
+  // A redistribution omits rows by their primary keys, which a lost UPDATE can have changed. So
+  // this calls save_missing_rows for the stale sources.
+  Task<> save_unidentified_rows();
 
   SessionContext& session_;
   RelationDescriptor table_;
@@ -129,7 +114,6 @@ class RewriteReplay {
   std::vector<Step> steps_;
   std::vector<LaterRelation> later_relations_;
   std::set<uint32_t> unstable_columns_;
-  Chain chain_;
   // Null, or the first step that cannot tell which rows its target has. It and all later ones call
   // copy_all_rows.
   const Step* restarted_step_ = nullptr;

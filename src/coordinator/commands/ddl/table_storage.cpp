@@ -30,7 +30,6 @@ constexpr uint64_t kFirstVersion = 1;
 // Conversions use the source's columns without a qualifier, so these names must differ from them.
 constexpr std::string_view kManifestKeyName = R"("........manifest.key........")";
 constexpr std::string_view kManifestValueName = R"("........manifest.value........")";
-constexpr std::string_view kMappedKeyName = R"("........mapped.key........")";
 
 Task<> change_version(SessionContext& session, const RelationDescriptor& relation,
                       uint64_t old_version, uint64_t new_version,
@@ -111,8 +110,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
         [&](BindingContext context) {
           context.is_restore = is_restore;
           context.exposes_row_keys =
-              options.keeps_row_keys || !options.manifests.empty() ||
-              !options.omitted_shard_ids.empty() || options.distribution_manifest ||
+              options.keeps_row_keys || options.manifest || options.distribution_manifest ||
               !options.selected_keys.empty() || !options.omitted_keys.empty();
           context.assigns_row_keys = options.keeps_row_keys;
           plan = plan_statement(parse_statements(text).front(), context, parameter_types,
@@ -153,24 +151,23 @@ std::string format_key_list(std::span<const std::string> keys) {
 Task<bool> load_rewritten_rows(SessionContext& session, RewriteRecord& record) {
   const RelationDescriptor& source = record.source;
   const RelationDescriptor& target = record.target;
-  record.has_volatile_key = co_await has_volatile_key(session, record);
   const ManifestKind kind = co_await choose_manifest_kind(session, record);
-  DescriptorPtr manifest;
-  if (kind == ManifestKind::kRows || kind == ManifestKind::kComputedKeys)
-    manifest = std::make_shared<RelationDescriptor>(co_await load_manifest(session, record, kind));
-  RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys()};
-  std::shared_ptr<const StatementPlan> plan;
   if (kind == ManifestKind::kRows) {
-    plan = co_await plan_row_copy(session, *manifest, target, {}, options);
-  } else {
-    options.qualifies_row_keys = record.has_ambiguous_keys();
-    options.distribution_manifest = manifest;
-    plan = co_await plan_row_copy(session, source, target, record.new_values, options);
+    const RelationDescriptor manifest = co_await load_manifest(session, record, kind);
+    const RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys()};
+    const auto plan = co_await plan_row_copy(session, manifest, target, {}, options);
+    co_return co_await load_new_table(session, target, plan) > 0;
   }
+  RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys(),
+                         .qualifies_row_keys = record.has_ambiguous_keys()};
+  if (kind == ManifestKind::kComputedKeys) {
+    options.distribution_manifest =
+        std::make_shared<RelationDescriptor>(co_await load_manifest(session, record, kind));
+  }
+  const auto plan = co_await plan_row_copy(session, source, target, record.new_values, options);
   const bool has_rows = co_await load_new_table(session, target, plan) > 0;
   if (kind == ManifestKind::kKeys && (has_rows || source.placement == target.placement))
     co_await load_manifest(session, record, kind);
-  if (has_rows) co_await load_chained_manifest(session, record, manifest);
   co_return has_rows;
 }
 
@@ -218,8 +215,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
     row_key = fmt::format("({} || {}.{}::pg_catalog.text::pg_catalog.bytea)", row_key,
                           format_name(source.name), kRowShardColumnName);
   }
-  if (options.keeps_row_keys)
-    values.push_back(options.key_map ? fmt::format("{0}.{0}", kMappedKeyName) : row_key);
+  if (options.keeps_row_keys) values.push_back(row_key);
   std::string source_item = "source." + format_name(source.name);
   if (!options.selected_keys.empty()) {
     // OFFSET keeps the condition out of the scan, whose filter cannot read a row's key.
@@ -256,17 +252,6 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
         format_name(manifest->columns[manifest->placement.distribution_column].name),
         add_table(*manifest, "manifest"), alias, kManifestKeyName, kManifestValueName, row_key);
   }
-  if (options.key_map) {
-    std::vector<std::string> conditions;
-    for (const uint32_t index : source.primary_key) {
-      conditions.push_back(fmt::format(
-          "{}.{} = {}.{}", kMappedKeyName, format_name(options.key_map->columns[index].name),
-          format_name(source.name), format_name(source.columns[index].name)));
-    }
-    text += fmt::format(" JOIN (SELECT {0} AS {1}, * FROM {2} OFFSET 0) {1} ON {3}",
-                        kRowKeyColumnName, kMappedKeyName, add_table(*options.key_map, "map"),
-                        absl::StrJoin(conditions, " AND "));
-  }
   std::string_view keyword = "WHERE";
   const auto add_condition = [&](std::string_view predicate, std::string_view from_item,
                                  std::string_view condition) {
@@ -282,16 +267,10 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
     add_condition("EXISTS", format_key_list(options.selected_keys), is_listed);
   if (!options.omitted_keys.empty())
     exclude_matches(format_key_list(options.omitted_keys), is_listed);
-  if (!options.omitted_shard_ids.empty()) {
-    exclude_matches(
-        fmt::format("(SELECT pg_catalog.unnest(ARRAY[{}]) AS id OFFSET 0)",
-                    absl::StrJoin(options.omitted_shard_ids, ", ")),
-        fmt::format("{}.id = {}.{}", alias, format_name(source.name), kRowShardColumnName));
-  }
-  for (const DescriptorPtr& manifest : options.manifests) {
+  if (options.manifest) {
     // OFFSET keeps the condition out of the scan, whose filter cannot read a row's key.
     exclude_matches(fmt::format("(SELECT {} AS key FROM {} OFFSET 0)", kRowKeyColumnName,
-                                add_table(*manifest, fmt::format("manifest_{}", manifest->id))),
+                                add_table(*options.manifest, "manifest")),
                     fmt::format("{}.key = {}", alias, row_key));
   }
   if (options.skips_existing_keys) {
@@ -314,6 +293,12 @@ Task<std::shared_ptr<const StatementPlan>> plan_keyed_scan(SessionContext& sessi
   std::string text = fmt::format("SELECT *, {} FROM {}", kRowKeyColumnName,
                                  format_qualified_name(relation.get_qualified_name()));
   std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(relation))};
+  return plan_keyed_query(session, std::move(text), std::move(tables));
+}
+
+Task<std::shared_ptr<const StatementPlan>> plan_keyed_query(SessionContext& session,
+                                                            std::string text,
+                                                            std::vector<DescriptorPtr> tables) {
   return plan_composed_statement(session, std::move(text), std::move(tables),
                                  {.keeps_row_keys = true});
 }

@@ -71,15 +71,10 @@ struct RowCopyOptions {
   bool qualifies_row_keys = false;
   // Omits the rows whose primary key the target has. The source must have those columns.
   bool skips_existing_keys = false;
-  // Omits the rows that one of these lists: see rewrite_manifest.h.
-  std::vector<DescriptorPtr> manifests{};
+  // If not null, omits the rows that it lists: see rewrite_manifest.h.
+  DescriptorPtr manifest{};
   // If not null, a manifest that lists all rows, and supplies their distribution values.
   DescriptorPtr distribution_manifest{};
-  // If not null, the copy has only the rows whose primary key it has, and they get the key under
-  // which that is stored there. Its columns have the source's indexes, and other names.
-  DescriptorPtr key_map{};
-  // Omits the rows that are stored on these shards.
-  std::span<const ShardId> omitted_shard_ids{};
   // Unless empty, the copy has only, or omits, the rows that are stored under these keys.
   std::span<const std::string> selected_keys{};
   std::span<const std::string> omitted_keys{};
@@ -92,6 +87,10 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
                                                          RelationDescriptor target,
                                                          const ColumnValues& new_values,
                                                          const RowCopyOptions& options = {});
+// Like plan_definition_query, but `tables` have the column kRowKeyColumnName.
+Task<std::shared_ptr<const StatementPlan>> plan_keyed_query(SessionContext& session,
+                                                            std::string text,
+                                                            std::vector<DescriptorPtr> tables);
 // Plans a query of all columns of `relation`, followed by the key under which the row is stored.
 Task<std::shared_ptr<const StatementPlan>> plan_keyed_scan(SessionContext& session,
                                                            RelationDescriptor relation);
