@@ -15,5 +15,5 @@ It saves those that the table lacks in `NAME_unconverted`. If no column is left,
 By reasoning, no replay can do better with today's data: an exchange of two rows' keys leaves the same disks as an exchange of their other values.
 A row identity that survives an update of the key would change the row format, and has had no attempt.
 
-**Tests:** `test_lost_key_update_saves_omitted_rows`, `AbandonmentRepair.SavesTheRowsThatALostKeyUpdateHides` and `SavesNoRowOfAnUnchangedTable`.
+**Tests:** `test_lost_key_update_saves_omitted_rows`, `AbandonmentRepair.SavesTheRowsThatALostKeyUpdateHides`, `SavesNoRowOfAnUnchangedTable` and `CompletesARedistributionBeforeALostLabel`.
 `test_lost_key_update_repeats_and_omits_rows` is an expected failure.

@@ -742,6 +742,24 @@ TEST_F(AbandonmentRepair, SavesNoRowOfAnUnchangedTable) {
   }
 }
 
+TEST_F(AbandonmentRepair, CompletesARedistributionBeforeALostLabel) {
+  ASSERT_EQ(run_with_retries("CREATE TYPE status AS ENUM ('open');"
+                             "CREATE TABLE orders (id int PRIMARY KEY, status status);"
+                             "SELECT create_distributed_table('orders', 'id');"
+                             "INSERT INTO orders SELECT generate_series(1, 60), 'open'"),
+            "");
+  stop_lagging_worker();
+  for (const char* text :
+       {"ALTER TABLE orders ALTER id TYPE text", "ALTER TYPE status ADD VALUE 'paid'",
+        "UPDATE orders SET status = 'paid'"})
+    ASSERT_EQ(run_with_retries(text), "");
+  simulator.run_for(5s);
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(30s);
+  EXPECT_EQ(run_with_retries("SELECT count(*) || ' ' || max(status::text) FROM orders"), "60 paid");
+}
+
 TEST_F(AbandonmentRepair, KeepsEachRowOnceIfNoManifestIdentifiesIt) {
   const std::string randomization = "ALTER TABLE {0} ALTER id TYPE text USING gen_random_uuid();";
   const std::string conversion = "ALTER TABLE {0} ALTER id TYPE text USING id || 'x';";

@@ -123,7 +123,10 @@ Task<> save_missing_rows(SessionContext& session, const RelationDescriptor& tabl
       keys = co_await read_keys(session, std::move(plan));
     }
   } catch (const SqlError& error) {
-    if (is_repeatable_failure(error) && error.sqlstate != SqlState::kOutOfMemory) throw;
+    // Another attempt would repeat these two errors, and the table is refused until one succeeds.
+    if (is_repeatable_failure(error) && error.sqlstate != SqlState::kOutOfMemory &&
+        error.cause != ErrorCause::kOtherTypeVersion)
+      throw;
     spdlog::warn(R"(could not compare table "{}" with its former rows: {})", table.name,
                  error.message);
   }
