@@ -152,6 +152,15 @@ def check_each_row_once(session, names):
     check_equal(counts, [[(200, 200)]] * len(names))
 
 
+def list_remaining_tenants(session, name):
+    """Returns the distinct tenants in the table `name` and in its saved rows, ascending."""
+    rows = set(run_until_success(session, f"SELECT tenant FROM {name}"))
+    query = f"SELECT tablename FROM pg_tables WHERE tablename ~ '^{name}_unconverted'"
+    for (saved_name,) in run_until_success(session, query):
+        rows.update(run_until_success(session, f"SELECT tenant::int FROM {saved_name}"))
+    return sorted(tenant for (tenant,) in rows)
+
+
 def test_update_of_lost_serial_key_keeps_each_row_once(start_cluster):
     """REP-13: the replay does not identify rows by keys that a lost rewrite has drawn."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
@@ -163,12 +172,7 @@ def test_lost_key_update_saves_omitted_rows(start_cluster):
     cluster = start_cluster(workers=4, shards=16, threads=1)
     session, names = lose_key_update(cluster, has_lost_key=False)
     for name in names:
-        rows = run_until_success(session, f"SELECT tenant FROM {name}")
-        saved_name = f"{name}_unconverted"
-        if run_until_success(session, f"SELECT 1 FROM pg_tables WHERE tablename = '{saved_name}'"):
-            saved_rows = run_until_success(session, f"SELECT tenant::int FROM {saved_name}")
-            rows = [*rows, *saved_rows]
-        check_equal(sorted(set(rows)), [(tenant,) for tenant in range(5001, 5201)])
+        check_equal(list_remaining_tenants(session, name), list(range(5001, 5201)))
 
 
 @known_bug
@@ -176,6 +180,28 @@ def test_lost_key_update_repeats_and_omits_rows(start_cluster):
     """REP-13: a table has each row once after a lost update of its keys and a lost distribution."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
     check_each_row_once(*lose_key_update(cluster, has_lost_key=False))
+
+
+@intermittent_bug
+def test_second_abandonment_during_repair_loses_rows(start_cluster):
+    """REP-13: each earlier row is in its table or saved, also if a repair is lost in turn."""
+    cluster = start_cluster(workers=4, shards=16, threads=1)
+    session = cluster.open_session()
+    # With this many tables, the first repair is still running when the next worker dies.
+    names = [f"orders_{index}" for index in range(100)]
+    for name in names:
+        session.run_query(CREATION.replace("orders", name))
+        session.run_query(f"SELECT create_distributed_table('{name}', 'id')")
+    first_rewrites = [
+        f"ALTER TABLE {name} ALTER id TYPE bigint USING {value}"
+        for name in names
+        for value in ("-id", "random() * 1e15")
+    ]
+    lose_statements(cluster, session, first_rewrites, catalog_loses_commits=False)
+    second_rewrites = [f"ALTER TABLE {name} ALTER tenant TYPE bigint" for name in names]
+    lose_statements(cluster, session, second_rewrites, catalog_loses_commits=True)
+    for name in names:
+        check_equal(list_remaining_tenants(session, name), list(range(5001, 5201)))
 
 
 def test_dropped_table_keeps_former_rows(start_cluster):
