@@ -27,7 +27,7 @@ earlier ones, and [promises](promises.md) what release 0.4 promised. [cost-of-fi
 | [escrow](escrow.md) | Increments of declared columns share the row's lock. |
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
 | [hot-row-convoys](hot-row-convoys.md) | Non-interactive increments speculate from their first run, and again after an expired window. |
-| [confirmation-rounds](confirmation-rounds.md) | A current read waits for a round trip to a follower, which a loop's reads share. |
+| [confirmation-rounds](confirmation-rounds.md) | A current read or an uncommitted write waits for a round trip to a follower, which a loop's requests share. |
 | [role-changes](role-changes.md) | A transaction keeps its role changes private, and its commit merges them. |
 | [early-release-stays](early-release-stays.md) | Default tables keep early release and hidden speculation. |
 | [staged-rewrites](staged-rewrites.md) | Rewrites and index builds load an unpublished relation without row locks. |
@@ -49,6 +49,7 @@ earlier ones, and [promises](promises.md) what release 0.4 promised. [cost-of-fi
 | [cold-primaries](cold-primaries.md) | Cache fills made failovers slow under load; handovers still are. |
 | [lost-members](lost-members.md) | A clean stop is recorded in etcd, and an operator can abandon a worker. |
 | [proof-of-current-replicas](proof-of-current-replicas.md) | An abandonment waits out a lease, and witnesses remember each worker's syncs. |
+| [retired-relations](retired-relations.md) | The source of a rewrite stays until all replicas have its commit, so that a repair can repeat it. |
 | [local-outages](local-outages.md) | Shared memory proves a restarted disk current, and unavailable shards fail at once. |
 | [id-ranges](id-ranges.md) | Only reserved ranges of transaction ids get verdicts. |
 | [automatic-balancing](automatic-balancing.md) | The controller cools hot workers, by changes of primary first. |
@@ -87,6 +88,7 @@ earlier ones, and [promises](promises.md) what release 0.4 promised. [cost-of-fi
 | [bulk-costs](bulk-costs.md) | Compactions, not the log, dominate loads; why files are not ingested yet. |
 | [side-by-side](side-by-side.md) | The runs behind the ratios to Citus, PostgreSQL and release 0.1. |
 | [release-measurements](release-measurements.md) | The release build on one machine: events, overload, CPU, bulk operations and backups. |
+| [production-day](production-day.md) | One benchmark runs all events in one cluster. |
 | [baseline](baseline.md), [release-0.1-measurements](release-0.1-measurements.md) | The figures of earlier builds. |
 
 ## SQL

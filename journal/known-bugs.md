@@ -18,7 +18,7 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | K8 | Increments are no mutex | Fixed |
 | K9 | Two holders of an advisory lock | Fixed for sequences. Effects outside the database need a fencing token, since a client can be paused |
 | K10 | A snapshot from before an abandonment | Fixed |
-| K11 | Suspended machines | Leases count a suspension, which was not reproduced. A hypervisor can still hide a pause |
+| K11 | Suspended machines | Leases count a suspension, which was not reproduced. [Reads and writes](confirmation-rounds.md) and [most cached definitions](bugs/stopped-clocks-extend-definition-lease.md) are confirmed without a clock. The rest is a known issue |
 | K12 | Windows read ahead of `LIMIT` | Fixed |
 | K13, K14 | Key order decides about 23505 and 23503 | No bug: SQL leaves the order of rows open |
 | K15 | Casts to `name`, `trim_array` | Fixed or refuted |
@@ -38,7 +38,7 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | K31 | 40001 from another table's key changes | Fixed |
 | K32 | 40001 after a lock wait | Fixed: the statement runs again. It remains in cursors, after returned rows, and for one shard's statement that meets a moved row after a write |
 | K33 | Errors from speculation | Only with `speculative_increments` |
-| K37 to K39 | Further 40P01, 40001 and waits | Fixed for `KEY SHARE`, `INSERT` and updates of up to 4,096 rows. The others are known issues, not attempted |
+| K37 to K39 | Further 40P01, 40001 and waits | Fixed for `KEY SHARE`, `INSERT`, updates of up to 4,096 rows, and [constants that violate a constraint](bugs/violating-update-waits-for-lock.md). The others are known issues, some with [failed attempts](bugs/open-needless-errors-and-waits.md) |
 | K34, K35 | Slow failbacks and moves in the fault suite | K35 is fixed, and [all seven seeds](fault-suite.md) have passed. Transactions that cannot migrate are a known issue |
 | K36 | 40P01 from table locks | Fixed |
 | K40 | An error hides the commits of `CONCURRENTLY` | Fixed: the error is no longer a retryable one |
@@ -55,7 +55,7 @@ The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) hav
 | K54, K55 | Stalls in early builds | K54 did not recur in 450 seeds. See the [leads](leads-storage.md) |
 | K53 | 3 of 82 backups failed | One cause that fits is fixed; the original messages were not kept |
 | K56 | Locks after `ROLLBACK TO` | No longer occurs |
-| K57 to K59 | Gaps in the tests | Partly open. CI runs only a sample of the mutations, and [two others are undetected](flaky-tests.md) |
+| K57 to K59 | Gaps in the tests | Partly open. CI runs only a sample of the mutations, and [one other is undetected](flaky-tests.md) |
 | K60 | A restarted coordinator's first statement | Fixed |
 
 ## Exceptions and contradictions
@@ -85,5 +85,5 @@ None of these has an expected-failure test.
 | A crash or an error | Two [failures with AddressSanitizer](bugs/reproductions-fail-with-sanitizers.md) did not recur. |
 | A changed definition | A restore changed the result type of an upgraded view with `nullif` of mixed date types, and made a check of 0.2 with `COALESCE(t.*)` `NOT VALID`. A view with renamed columns and an unexpanded `*` can be read-only after `pg_dump` |
 | An error or a wait | 23505 does not wait for escrow or speculative increments of the conflicting row. An `UPDATE` with a session call whose lock mode is mispredicted can wait needlessly, or get 40P01. An `UPDATE` that moves a row to another shard appears to check its unchanged foreign keys |
-| An incomplete restore, with exit status 1 | A view that refers to itself, or an index whose expression violates a later check of a domain |
-| A gap in the tests | The mutations `forced_takeover_ignores_lost_ceiling` and `index_scan_ignores_prepared_rows` are not detected |
+| An incomplete restore, with exit status 1 | An index whose expression violates a later check of a domain |
+| A gap in the tests | The mutation `update_skips_an_undecided_insert` is [not detected](flaky-tests.md) |

@@ -7,6 +7,6 @@ returns the rows.
 
 **Cause.** `bind_between` binds the upper bound before the first comparison has determined the type of the parameter.
 
-**Fix.** Open.
+**Fix.** [A later entry](between-repeats-untyped-parameter.md) has it.
 
 **Test.** `test_between_repeats_untyped_parameter`.

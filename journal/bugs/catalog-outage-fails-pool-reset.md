@@ -9,6 +9,6 @@ inserted a duplicate.
 **Cause.** By reading: `load_roles` does not try `confirm_revision` after the failure of a `verify_revision` that
 began before the outage was known. `authorize_statement` also loads the roles for a statement without relations.
 
-**Fix.** Open.
+**Fix.** [A later entry](privileges-at-start-of-outage.md) has it.
 
 **Test.** `test_catalog_outage_repeats_payment_of_ordinary_role`.

@@ -2,7 +2,7 @@
 
 **Found by:** an independent model run that tested the console.
 
-**State:** Open; no fix was attempted.
+**State:** Fixed since. The other `console-*` entries have the fixes.
 
 | How it shows | Cause |
 |---|---|
@@ -14,4 +14,4 @@
 | The throughput looks healthy while nothing commits | Failed transactions are counted, and the page does not say so |
 | One statement's lock wait hides all later ones | The list has 8 rows, and a wait takes one for each shard |
 
-**Tests:** The expected failures in tests/integration/monitoring/test_stale_console.py.
+**Tests:** tests/integration/monitoring/test_stale_console.py.

@@ -9,6 +9,6 @@ looked up no keys. Every set operation counted as ordered.
 
 **Fix:** That change is undone.
 
-**Cost:** The older bug is open again.
+**Cost:** The older bug was open again, until its second fix.
 
 **Tests:** `test_exists_restricts_union_all`.

@@ -14,5 +14,5 @@ that lock alone. Subtracting the elapsed time on the coordinator would give 55P0
 
 **Tests:** `test_failback_restarts_lock_timeout`.
 
-**Still open:** An independent model run that tested the fix found that `CREATE INDEX CONCURRENTLY` waits for a transaction instead of a lock,
-so nothing is deducted there (the `concurrent_index` case). No fix was attempted.
+**A gap in the fix:** An independent model run that tested the fix found that `CREATE INDEX CONCURRENTLY` waits for a transaction instead of a lock,
+so nothing was deducted there. That is [fixed too](failback-restarts-index-wait.md).

@@ -1,4 +1,4 @@
-# A lookup by a global unique key ignores `NOWAIT` beside a commit in doubt (open)
+# A lookup by a global unique key ignores `NOWAIT` beside a commit in doubt
 
 **Found by:** An independent model run that tested the fixes of keys and lookups.
 
@@ -6,6 +6,6 @@
 
 **Cause:** From the code, the snapshot that `GlobalLookupOperator::acquire_lookup_snapshot` takes obeys neither.
 
-**Fix:** None was attempted. That snapshot stays, because without it a waiter wrote a reinserted row.
+**Fix:** Release 0.4 applies `NOWAIT` and `lock_timeout` to that wait. The snapshot stays, because without it a waiter wrote a reinserted row.
 
-**Tests:** `test_global_key_ignores_nowait`, an expected failure.
+**Tests:** `test_global_key_ignores_nowait`.

@@ -11,7 +11,6 @@ measurement ([design](../change-stream.md#commit-order)).
 
 **Cost:** While a slot exists, one clock that is ahead determines all commit timestamps. Beside a dead primary and a dead coordinator, commits wait 20 ms also without a measurement.
 
-**Still open:** A clock that steps forward during the partition. Also, as before, timestamps stay ahead after a clock is corrected, and a commit then
-waits for an unreachable worker that no controller has declared dead (`test_corrected_clock_blocks_commits`). A shorter wait could invert commits.
+**Later fixes** cover a clock that [steps forward during the partition](clock-step-inverts-feed.md), and the wait after [a clock is corrected](corrected-clock-blocks-commits.md).
 
 **Tests:** `IsolatedMajority.CommitFollowsOneFromAFasterClock`, and `test_isolated_majority_inverts_commits`.

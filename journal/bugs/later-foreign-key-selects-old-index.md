@@ -1,4 +1,4 @@
-# A foreign key that is added after a type change selects an old index (open)
+# A foreign key that is added after a type change selects an old index
 
 **Found by:** An independent model run that tested the fixes of keys and lookups.
 

@@ -21,7 +21,7 @@ third replica: that controller can have published a failover which no running no
 `PausedLeader.InheritsNoConfirmationAfterARestore` then lost an acknowledged deposit once its follower returned with an image
 instead of an empty disk. The silent controller had published a failover, and a restore of etcd and one old disk had erased it.
 P7 and REP-7 cover that run, and the running nodes observe in it what they observe after a plain outage. The change also left
-the reproduction unavailable in its one run, and was removed. That case, `stops_controller`, is an expected failure.
+the reproduction unavailable in its one run, and was removed. That case, `stops_controller`, now requires the refusal.
 
 **Tests:** `test_restarted_follower_waits_after_etcd_restart` in tests/integration/recovery/test_lost_majorities.py,
 `LostMember.RestartedFollowerRestoresTheMajorityAfterAMetadataOutage` and `PausedLeader.InheritsNoConfirmationAfterARestore`.

@@ -16,7 +16,7 @@ A first block that depends on the time would also cover `pg_restore`. It was not
 then exceed 2^53, where JavaScript numbers lose precision.
 
 A random first block below 514 was built, with a random offset from which a cluster uses half of each block. With it,
-`test_new_cluster_gives_verdict_for_foreign_id`, an expected failure, passed. It was left out because the new ids change the simulation's schedule, and
+`test_new_cluster_gives_verdict_for_foreign_id`, then an expected failure, passed. It was left out because the new ids change the simulation's schedule, and
 `Failover.HungDiskHasPriorityOverABrokenLink` then gets 08007 where it expects 40001. With the old ids, 2 of 30 seeds do so too.
 
 It was built again, with a random first block up to 513 and a random offset in each coordinator's first block. The 08007 proved to be right.

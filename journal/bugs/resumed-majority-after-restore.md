@@ -53,10 +53,10 @@ tests/integration/failover/test_resumed_workers.py demands service. The first fi
 - A controller is down or has restarted, and the leader's term has ended.
 - The pause exceeded 60 s, or no coordinator has outlived it and the last leader no longer leads.
 
-**Tests:** `test_replaced_majority_loses_commits`, whose case `partition` is an expected failure, and
+**Tests:** `test_replaced_majority_loses_commits`, whose case `partition` was an expected failure, and
 `test_resumed_majority_serves`. The former used to demand the rows while their only replica was down. It now demands 40001,
 and all rows after that replica's return.
 `test_replaced_worker_and_uninformed_replica_lose_commits` looks the same to the resumed workers, which give 40001
-until the third is back. Its case `pause` demands an answer and is an expected failure; `pause_durability_only` accepts 40001.
+until the third is back. Its case `pause` demanded an answer and was an expected failure; `pause_durability_only` accepts 40001.
 Its case `partition`, in which no worker is paused, still demands an answer without the third.
 tests/integration/failover/test_resumed_workers.py has a test for each kind of evidence.

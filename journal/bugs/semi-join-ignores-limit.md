@@ -9,6 +9,6 @@ With an unbounded recursive subquery, it did not end.
 
 **Fix:** That change is undone.
 
-**Cost:** The older bug is open again.
+**Cost:** The older bug was open again, until its second fix.
 
 **Tests:** `test_semi_join_stops_at_limit`.

@@ -10,6 +10,6 @@
 
 **Cost:** One round trip to a follower for such reads. Point reads take 1.3 to 1.9 times the CPU, and the mix 1.09 times. A paused follower delays reads once, by 1 ms.
 
-**Still open:** Such a coordinator's [cached definitions](../undetectable-faults.md#stopped-clocks).
+**Later fixes** cover [writes](stopped-clocks-outdate-write.md) and most of such a coordinator's [cached definitions](stopped-clocks-extend-definition-lease.md).
 
 **Tests:** `ValidLease.*`, and `test_stopped_clocks_extend_lease`.

@@ -14,7 +14,7 @@ A count in `DataType` itself was rejected, because every operator copies that st
 references only while it binds, since a view stores text and has no record column.
 
 **Still open:** enum versions, and the record types that are bound elsewhere: by other DDL, `COPY FROM`, stored expressions and the
-system catalogs. Their ids are copied into descriptors and caches that have no references. No fix was attempted for those.
+system catalogs. Their ids are copied into descriptors and caches that have no references. A [limit](type-versions-have-no-limit.md) now bounds the versions that ordinary roles create.
 
 **Cost:** One comparison for each access to a record or enum type.
 
