@@ -8,6 +8,6 @@ committed. PostgreSQL 15 gives 42501. `UPDATE`, `DELETE`, `COPY` and `LOCK TABLE
 **Cause.** `run_query`, `copy_from_client` and `authorize_command` check privileges only before the wait on the
 shards.
 
-**Fix.** Open.
+**Fix.** A statement that has waited for a table lock [authorizes its tables again](revoked-role-reads-new-rows.md).
 
 **Test.** `test_write_after_lock_wait_ignores_revoke`.
