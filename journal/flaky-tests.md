@@ -14,7 +14,7 @@ Each of these failed in some run of `.ci/run` without a bug in the change that i
 | `start_speculative_transactions`, `test_statement_overtakes_queued_handshakes` | Sleeps ordered the waiters, and a response raced 400 handshakes | Lock waits, and the order of epoll events |
 | `test_compaction_without_space_is_canceled`, and probably `test_large_delete_fails_on_full_disks` | `fill_disk` required 0 free blocks after its write had failed, and a worker freed 152 in between. The second test's output was lost, but it has the same set-up | It requires ENOSPC from the write |
 | `triggers-distributed-0` | Unknown. [A 40001 from a failover](triggers.md) fits its symptom. It passed 100 more runs, 40 of them beside 5 busy loops per core | None. A recurrence keeps its output and the nodes' logs |
-| `test_production_day` | A segment of the load started during the rolling restart. Its one retry met the same coordinator while that started | A launch during the rolling restart is repeated. At other times there is still one retry, and the checks are the same |
+| `test_production_day` | A segment of the load started during the rolling restart. Its one retry met the same coordinator while that started | A launch during the rolling restart of the coordinators is repeated. At other times there is still one retry, and the checks are the same |
 | `test_survivor_readmits_abandoned_majority` | Unknown: a paused worker was gone, without a log line | See below |
 
 The other fixtures take their ports from `harness/ports.py`, which locks them, or keep the listening socket. `tessera cluster start` uses

@@ -49,7 +49,7 @@ class Load:
 
     def start_run(self, rate: int, listing_count: int) -> MixRun:
         """A run exits if a coordinator stops or starts while its clients connect. So it is retried
-        once, and also after each launch during the rolling restart."""
+        once, and also after each launch during the rolling restart of the coordinators."""
         can_retry = True
         while True:
             is_restart_in_progress = self.is_restart_in_progress

@@ -67,8 +67,8 @@ class Schedule:
         self.fleet.run_admin("rebalance")
 
     def restart_all_nodes(self) -> None:
-        self.load.is_restart_in_progress = True
         for role in ("controller", "worker", "coordinator"):
+            self.load.is_restart_in_progress = role == "coordinator"
             for host in self.fleet.list_hosts(role):
                 self.stop_hosts([host], signal.SIGTERM)
                 self.restart_hosts([host])

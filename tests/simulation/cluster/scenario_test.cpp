@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "metadata/heartbeat.pb.h"
+#include "metadata/id_block_allocator.h"
 #include "rpc/connection.h"
 #include "rpc/transport.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
@@ -389,11 +390,13 @@ TEST(Scenario, IdIsNotReusedWhenTheMetadataLosesABlockThatNoWorkerHasSeen) {
 TEST(Scenario, IdBlocksIncreaseThroughRestoresOfTheMetadataWhileDifferentWorkersAreDown) {
   ScenarioCluster cluster({.coordinator_count = 1});
   const MetadataRecords old_records = cluster.metadata.get_records();
+  const uint32_t id_shard_count = count_id_shards(cluster.shape.shard_count);
   uint64_t previous_block = 0;
-  uint64_t request_count = 0;
+  std::vector<uint64_t> requested_blocks;
   cluster.tap.add_listener([&](const TappedFrame& frame) {
     const auto request = frame.parse_request<proto::IdRangeRequest>();
-    request_count += request && request->is_new_block() ? 1 : 0;
+    if (request && request->is_new_block())
+      requested_blocks.push_back(request->first_id() >> kIdBlockBitCount);
   });
   for (size_t round = 0; round < 6; ++round) {
     SimulatedProcess& worker = cluster.workers[round % 3].process;
@@ -405,9 +408,14 @@ TEST(Scenario, IdBlocksIncreaseThroughRestoresOfTheMetadataWhileDifferentWorkers
     const uint64_t block =
         get_id_block(std::stoull(cluster.run_with_retries("SELECT tessera_next_xact_id()")));
     EXPECT_GT(block, previous_block);
-    // No random margin keeps them apart: only a request whose response is lost skips a block.
-    if (round > 0) EXPECT_LE(block, previous_block + request_count);
-    request_count = 0;
+    ASSERT_THAT(requested_blocks, testing::Contains(block));
+    // No random margin keeps them apart. A request skips at most one block of each other id shard,
+    // which happens without a message if that shard is unavailable.
+    for (const uint64_t requested_block : requested_blocks) {
+      if (round > 0) EXPECT_LE(requested_block, previous_block + id_shard_count);
+      previous_block = std::max(previous_block, requested_block);
+    }
+    requested_blocks.clear();
     previous_block = block;
     cluster.start_process(worker);
     cluster.simulator.run_for(15s);
