@@ -565,6 +565,7 @@ TEST_P(LostRewrite, KeepsEachRowOnceAndTheWritesOfIntactShards) {
   lose_workers();
   abandon_lost_workers();
   simulator.run_for(30s);
+  int saved_table_count = 0;
   for (int index = 0; index < table_count; ++index) {
     EXPECT_EQ(run_on_table(query + " WHERE " + rewrite.condition, index), expected_numbers[index]);
     const std::string lookup = fmt::format(
@@ -573,12 +574,19 @@ TEST_P(LostRewrite, KeepsEachRowOnceAndTheWritesOfIntactShards) {
     EXPECT_EQ(run_on_table(lookup, index), "57");
     if (!has_unconverted_rows(fmt::format("t{}", index))) continue;
     EXPECT_TRUE(kCasesWithSavedRows.contains(rewrite.name));
-    // No unchanged row is saved.
+    ++saved_table_count;
+    // Each saved row is an inserted one, once, and no unchanged row is saved.
+    EXPECT_EQ(run_on_table("SELECT count(*) = count(DISTINCT number) AND bool_and(tenant::int = "
+                           "number::int + 5000) FROM {0}_unconverted",
+                           index),
+              "t");
     EXPECT_EQ(run_on_table("SELECT count(*) FROM {0}_unconverted saved JOIN {0} ON saved.tenant = "
                            "{0}.tenant::text AND saved.number = {0}.number::text",
                            index),
               "0");
   }
+  EXPECT_EQ(run_with_retries("SELECT count(*) FROM pg_tables WHERE tablename ~ 'unconverted'"),
+            std::to_string(saved_table_count));
 }
 
 std::vector<RewriteCase> list_rewrite_cases() {
