@@ -56,7 +56,8 @@ four loaded cores, prepared point reads gave these rates in alternating runs of 
 That prototype was rejected. [Confirmation rounds](confirmation-rounds.md) have since replaced it for all reads of rows, snapshots and status lookups.
 
 A coordinator's cached views, functions and roles still expire by its clock. The same argument applies to them: each statement would have to
-read shard 0, because every statement uses a role. That would put all traffic on one shard, and stop it during that shard's outages. It was not built.
+read shard 0, because every statement uses a role. That would put all traffic on one shard, and stop it during that shard's outages.
+[It was built later](bugs/stopped-clocks-extend-definition-lease.md), with reads that a loop's statements share, and an exception for known outages.
 
 ## Other limits
 

@@ -182,6 +182,15 @@ class Deparser {
     return {operand + "::" + options_.format_type(target)};
   }
 
+  // Prints one of the values of a CASE, COALESCE, GREATEST or LEAST whose result has `type`. A cast
+  // to the base type of a domain would select other overloads for that result.
+  std::string print_branch(const ast::Expression& branch, DataType type) {
+    if (is_record_type(type.id) && find_named_type(type) == TypeId::kNone)
+      return enclose(print_term(branch), Form::kPrimary);
+    return enclose(print_as(branch, type.domain == TypeId::kNone ? DataType(type.id) : type),
+                   Form::kPrimary);
+  }
+
   // `types` has one element for each argument, or one for all.
   std::string print_list(std::span<const ast::Expression> arguments,
                          std::span<const TypeId> types) {
@@ -277,9 +286,9 @@ class Deparser {
     };
     const std::vector<ast::Expression>& arguments = node.arguments;
     if (node.kind == Syntax::kSimpleCase) {
-      const TypeId type = get_type(node).id;
+      const DataType type = get_type(node);
       const auto add_result = [&](const ast::Expression& result) {
-        texts[&result] = '(' + print_as(result, type).text + ')';
+        texts[&result] = '(' + print_branch(result, type) + ')';
       };
       for (size_t index = 1; index + 1 < arguments.size(); index += 2) {
         add_operands("=", arguments[0], arguments[index], /*includes_left=*/false);
@@ -448,16 +457,15 @@ class Deparser {
   }
 
   Term print_case(const ast::Expression& expression) {
-    const TypeId type = get_type(expression).id;
+    const DataType type = get_type(expression);
     std::string text = "CASE";
     std::span<const ast::Expression> branches = expression.arguments;
     for (; branches.size() > 1; branches = branches.subspan(2)) {
       text += fmt::format(" WHEN {} THEN {}",
                           enclose(print_as(branches[0], TypeId::kBool), Form::kPrimary),
-                          enclose(print_as(branches[1], type), Form::kPrimary));
+                          print_branch(branches[1], type));
     }
-    return {
-        fmt::format("{} ELSE {} END", text, enclose(print_as(branches[0], type), Form::kPrimary))};
+    return {fmt::format("{} ELSE {} END", text, print_branch(branches[0], type))};
   }
 
   Term print_term(const ast::Expression& expression) {
@@ -502,6 +510,7 @@ class Deparser {
                     " COLLATE " + format_name(expression.text),
                 Form::kOperator};
       case Syntax::kArray:
+        if (get_type(expression).domain != TypeId::kNone) return print_verbatim(expression);
         return print_array(expression, get_type(expression).id);
       case Syntax::kOperator:
         if (arguments.size() == 2)
@@ -566,9 +575,11 @@ class Deparser {
       case Syntax::kCoalesce:
       case Syntax::kGreatest:
       case Syntax::kLeast: {
-        const TypeId type = get_type(expression).id;
-        return {fmt::format("{}({})", find_call_keyword(expression.kind),
-                            print_list(arguments, {&type, 1}))};
+        const DataType type = get_type(expression);
+        std::vector<std::string> texts;
+        texts.reserve(arguments.size());
+        for (const auto& argument : arguments) texts.push_back(print_branch(argument, type));
+        return {fmt::format("{}({})", find_call_keyword(expression.kind), fmt::join(texts, ", "))};
       }
       default:
         break;

@@ -77,3 +77,8 @@ def test_type_change_to_domain_takes_overload(check_sql_case):
 def test_type_change_keeps_compared_types(check_sql_case):
     """SQL-1: a stored CASE or comparison of rows keeps its operands' types after a type change."""
     check_sql_case()
+
+
+def test_printed_branches_keep_domain(check_sql_case):
+    """DDL-6, BAK-2: a call on a CASE or COALESCE of a domain keeps its overload once printed."""
+    check_sql_case()
