@@ -104,3 +104,26 @@ Two changes of timing or workload were needed:
 
 PostgreSQL 15 gives the expected output of all 39 new or changed SQL cases. The new and changed integration tests that CI runs passed five times, with 8 processes on 4 shared cores.
 The new and changed cluster simulations, except `LostRewrite`, passed with 12 other seeds.
+
+## The review of the tests that changed after 0.7
+
+An independent model run read each change of an existing test. These were weaker than before:
+
+| Test | Change |
+|---|---|
+| Six tests of `ChangeStream` | A step of a hybrid clock had replaced that of the wall clock. They run in both forms, five as `ClockStep.*` |
+| `test_running_statement_blocks_revoke` | Its `REVOKE` no longer conflicts with the open transaction, so an `ALTER ROLE` follows |
+| `test_repeatable_read_inserts_into_newer_table` | It has the first form again, whose table is created after the snapshot |
+| `LostRewrite` | Six cases can now [save rows](bugs/lost-key-update-hides-rows.md), where none could. Each saved row must be an inserted one that has changed since, and no other such table may exist |
+| `test_production_day` | It repeats a launch without a limit only while the coordinators restart |
+
+PostgreSQL 15 gives the expected output of all 21 new or changed SQL cases. The new and changed integration tests that CI runs passed five times, with 6 processes on 6 shared cores.
+
+`TESSERA_FIRST_SEED` does not reach a directed scenario, whose seed is 1. So a temporary offset in `ScenarioCluster` ran the new and changed ones with 23 or more other seeds,
+and all of `simulation_test` except the tests of scale with 6. Three failed:
+
+| Test | Failed seeds | Cause and change |
+|---|---|---|
+| `ChangeStream.CorrectedClockDelaysNoCommitWithoutControllers` | 55 of 84 | [A bug](bugs/slewed-clock-lags-announcement.md). After its fix, the unchanged test passed with 41 of 41 |
+| `Scenario.IdBlocksIncreaseThroughRestores...` | 2 of 30, and 5 of 101 on ba4bb2b7 | It allowed one skipped block for each request. By its code, a coordinator also skips those of unavailable shards, without a message. Each request may now skip one block of each other id shard, which is looser, but far below the margin of 1,024. It passed with 301 of 301 |
+| `Failover.DemotesASlowWorkerUntilItRecovers` | 4 of 41, and 5 of 41 on ba4bb2b7 | With a delay of 60 ms, the last slow transaction ends after 2.7 s, or in those seeds after 2.96 to 2.98 s. The test allows 2.9 s, and REP-4 promises 3 s. It is unchanged, so another commit can fail it |
