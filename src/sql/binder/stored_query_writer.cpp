@@ -1,6 +1,7 @@
 #include "sql/binder/stored_query_writer.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include "sql/binder/expression_binder.h"
@@ -117,11 +118,61 @@ class StoredQueryWriter {
   absl::flat_hash_set<int> table_positions_;
 };
 
+// Returns the stored statements of `text` with the aliases of add_call_aliases.
+std::string write_call_aliases(const std::string& text, uint32_t oid, const std::string& alias) {
+  // Each placeholder is parsed as an identifier that neither `text` nor `alias` contains.
+  std::string prefix = "placeholder_";
+  for (int number = 0; (text + alias).find(prefix) != std::string::npos; ++number)
+    prefix = fmt::format("placeholder{}_", number);
+  std::map<std::string, std::string> identifiers_by_placeholder;
+  std::map<std::string, std::string> placeholders_by_identifier;
+  const std::string sql = replace_placeholders(text, [&](const Placeholder& placeholder) {
+    const auto [entry, is_new] = identifiers_by_placeholder.try_emplace(
+        format_placeholder(placeholder),
+        format_name(prefix + std::to_string(identifiers_by_placeholder.size())));
+    if (is_new) placeholders_by_identifier[entry->second] = entry->first;
+    return entry->second;
+  });
+  const std::string function_identifier =
+      identifiers_by_placeholder[format_placeholder({Placeholder::Kind::kFunction, oid})];
+  bool has_new_alias = false;
+  const auto needs_alias = [&](const ast::Expression& expression) {
+    const ast::Expression& node = get_naming_node(expression);
+    const bool is_named_by_call = node.kind == ast::ExpressionKind::kFunction &&
+                                  format_name(node.text) == function_identifier;
+    has_new_alias |= is_named_by_call;
+    return is_named_by_call;
+  };
+  FormatHooks hooks;
+  hooks.replace_item = [&](const ast::SelectItem& item) {
+    if (!item.alias.empty() || !needs_alias(item.expression)) return std::string();
+    return format_expression(item.expression, hooks) + " AS " + format_name(alias);
+  };
+  hooks.change_function = [&](ast::FromItem& item) {
+    if (item.alias.empty() && needs_alias(std::get<ast::Expression>(item.source)))
+      item.alias = alias;
+  };
+  std::vector<std::string> texts;
+  for (const ast::Statement& statement : parse_statements(sql))
+    texts.push_back(format_statement(statement, hooks));
+  if (!has_new_alias) return text;
+  return absl::StrReplaceAll(fmt::format("{}", fmt::join(texts, ";")), placeholders_by_identifier);
+}
+
 }  // namespace
 
 std::string write_stored_query(StatementState& state, const ast::Statement& statement,
                                RelationDescriptor& owner) {
   return StoredQueryWriter(state, statement).write_statement(statement, owner);
+}
+
+void add_call_aliases(RelationDescriptor& owner, uint32_t oid, const std::string& old_name) {
+  std::string* text = nullptr;
+  if (auto* view = std::get_if<ViewDefinition>(&owner.definition)) text = &view->query;
+  if (owner.get_routine().has_bound_body)
+    text = &std::get<RoutineDefinition>(owner.definition).body;
+  if (text != nullptr && mentions_object(*text, oid))
+    *text = write_call_aliases(*text, oid, old_name);
 }
 
 }  // namespace tessera

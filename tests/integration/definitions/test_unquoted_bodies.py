@@ -94,6 +94,14 @@ def test_dumped_routines_keep_extensions(database, postgres_environment):
     check_equal(run_psql(query, postgres_environment, check=False), database.run_script(query))
 
 
+def test_function_rename_keeps_implicit_names(check_sql_case):
+    check_sql_case()
+
+
+def test_schema_rename_moves_overloads(check_sql_case):
+    check_sql_case()
+
+
 def test_body_dependencies(check_sql_case):
     """PROC-1, DDL-6: DDL on what a body uses is refused or followed as in PostgreSQL."""
     check_sql_case()

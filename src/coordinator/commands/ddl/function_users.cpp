@@ -12,6 +12,7 @@
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/body_binder.h"
 #include "sql/binder/domains.h"
+#include "sql/binder/stored_query_writer.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
 #include "sql/parser/parser.h"
@@ -84,6 +85,15 @@ void reject_new_overload(RelationDescriptor owner, const RelationDescriptor& fun
   }
 }
 
+// Keeps the names of the outputs and FROM items of `owner` if `function` has been renamed.
+void preserve_call_names(RelationDescriptor& owner, const RelationDescriptor& function) {
+  const auto reference = std::ranges::find(owner.references, function.oid, &ObjectReference::oid);
+  // move_entry has added the aliases of a recursive routine.
+  if (reference == owner.references.end() || owner.oid == function.oid) return;
+  const std::string old_name = decode_relation_descriptor(reference->encoded_routine).name;
+  if (old_name != function.name) add_call_aliases(owner, function.oid, old_name);
+}
+
 // An argument can be a row constructor, and a result can be compared with one.
 Task<> validate_query(SessionContext& session, DescriptorPtr owner,
                       std::span<const std::string> changed_names) {
@@ -112,7 +122,8 @@ SqlError make_body_rename_error(std::string_view object, const RelationDescripto
 
 }  // namespace
 
-Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
+Task<> update_function_users(SessionContext& session, DescriptorPtr function,
+                             bool is_schema_renamed) {
   const auto make_text_owner = [](const RelationDescriptor& entry) {
     const TypeId type = entry.get_defined_type();
     return is_domain_type(type) ? make_domain_table(get_domain_definition(type)) : entry;
@@ -128,7 +139,8 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function) {
     if (session.catalog.has_changed_entry(*user))
       user = co_await session.catalog.find_object(user->oid);
     RelationDescriptor changed = make_text_owner(*user);
-    reject_new_overload(changed, *function);
+    if (!is_schema_renamed) reject_new_overload(changed, *function);
+    preserve_call_names(changed, *function);
     if (user->kind == RelationKind::kView) hide_added_fields(changed, *function);
     add_function_reference(*function, changed);
     if (user->kind != RelationKind::kTable && user->kind != RelationKind::kType) {

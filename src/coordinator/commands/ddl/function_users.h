@@ -5,7 +5,9 @@
 namespace tessera {
 
 // Gives the tables, views and routines whose stored text calls `function` a copy of this version.
-Task<> update_function_users(SessionContext& session, DescriptorPtr function);
+// With `is_schema_renamed`, all functions of its schema move, so none gets a new overload.
+Task<> update_function_users(SessionContext& session, DescriptorPtr function,
+                             bool is_schema_renamed = false);
 
 // Throws 0A000 if the body of `routine`, or a view or body that calls it, cannot keep its meaning.
 // Call it once all users of a changed composite type have its new version. For `changed_names`, see

@@ -13,6 +13,7 @@
 #include "coordinator/commands/ddl/type_users.h"
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/scope.h"
+#include "sql/binder/stored_query_writer.h"
 
 namespace tessera {
 namespace {
@@ -20,16 +21,21 @@ namespace {
 using Part = ast::RenameStatement::Part;
 
 // Gives the locked `entry`, which is not an index, the name `name`. Its sequences follow it to
-// another schema.
-Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName name) {
+// another schema. For `is_schema_renamed`, see update_function_users.
+Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName name,
+                  bool is_schema_renamed = false) {
   RelationDescriptor changed = *entry;
   changed.schema = name.schema;
   changed.name = name.name;
   if (name == entry->get_qualified_name()) throw make_duplicate_entry_error(changed);
   reject_hidden_overload(changed, session.create_binding_context({}));
+  // A recursive routine is not among its own users.
+  if (entry->kind == RelationKind::kRoutine && name.name != entry->name)
+    add_call_aliases(changed, entry->oid, entry->name);
   const DescriptorPtr moved = co_await store_entry(session, entry, std::move(changed));
   co_await reject_rename_in_bodies(session, *entry);
-  if (moved->kind == RelationKind::kRoutine) co_await update_function_users(session, moved);
+  if (moved->kind == RelationKind::kRoutine)
+    co_await update_function_users(session, moved, is_schema_renamed);
   co_await follow_type_rename(session, moved);
   if (name.schema == entry->schema) co_return;
   const std::vector<DescriptorPtr> sequences = co_await lock_owned_sequences(session, *entry);
@@ -70,7 +76,9 @@ Task<> rename_schema(SessionContext& session, DescriptorPtr schema, std::string 
     // Moving an earlier entry can have changed this one.
     DescriptorPtr entry = co_await session.catalog.lock_entry(get_oid_key(*listed));
     QualifiedName new_name{name, listed->name};
-    if (entry) co_await move_entry(session, std::move(entry), std::move(new_name));
+    if (entry)
+      co_await move_entry(session, std::move(entry), std::move(new_name),
+                          /*is_schema_renamed=*/true);
   }
 }
 
