@@ -150,6 +150,12 @@ ExpressionPtr ExpressionBinder::compare_operands(std::string_view symbol, const 
     } else if (!result) {
       result = build_test(symbol);
     } else {
+      if (result->volatility == Volatility::kVolatile) {
+        // AND and OR continue after a NULL, which must end the comparison before the next call.
+        result = make_expression(ExpressionKind::kCase, TypeId::kBool,
+                                 {mark_runtime_result(compare_fields("=", index)),
+                                  std::move(result), make_constant({}, TypeId::kBool)});
+      }
       result = make_connective(ExpressionKind::kOr,
                                {build_test(symbol.substr(0, 1)), std::move(result)});
       result = make_connective(ExpressionKind::kAnd,

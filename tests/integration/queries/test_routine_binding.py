@@ -134,6 +134,11 @@ def test_row_operands_make_calls_of_postgres(check_sql_case):
     check_sql_case()
 
 
+def test_row_comparison_stops_at_null(check_sql_case):
+    """An ordering comparison of rows makes no call in the fields after a pair with a NULL."""
+    check_sql_case()
+
+
 def test_immutable_null_keeps_call(check_sql_case):
     """The NULL of an IMMUTABLE function that is not inlined removes the other operand's call."""
     check_sql_case()
