@@ -38,6 +38,16 @@ namespace {
 constexpr int kMaxRestoreAttemptCount = 1000;
 constexpr Duration kRestoreRetryDelay = 10ms;
 
+// Changes only `portal`, and not the prepared statement that it was bound to.
+void replace_result_columns(Portal& portal, std::vector<ResultColumn> columns,
+                            RecordTypeReferences references) {
+  const auto compiled = std::make_shared<CompiledStatement>(*portal.statement->compiled);
+  compiled->result_columns = std::move(columns);
+  compiled->record_types = std::move(references);
+  portal.statement = std::make_shared<PreparedStatement>(*portal.statement);
+  portal.statement->compiled = compiled;
+}
+
 }  // namespace
 
 // pg_restore --jobs orders its statements by the locks of PostgreSQL, which are fewer, and skips
@@ -132,6 +142,19 @@ Task<std::string_view> UtilityRunner::run_attempt(const CompiledStatement& compi
   co_return vacuum->is_vacuum ? "VACUUM" : "ANALYZE";
 }
 
+void UtilityRunner::refresh_fetch_columns(Portal& portal) {
+  const auto* fetch = portal.statement->compiled->find_node<ast::FetchStatement>();
+  if (fetch == nullptr || fetch->is_move || portal.has_started) return;
+  const Cursor* cursor = session_.cursors.find_cursor(fetch->name);
+  if (cursor == nullptr) return;
+  const std::vector<ResultColumn>& columns = cursor->get_columns();
+  // Bind has checked the number of formats against the previous columns.
+  if (portal.result_formats.size() > 1 && portal.result_formats.size() != columns.size()) return;
+  RecordTypeReferences references;
+  for (const ResultColumn& column : columns) add_type_reference(column.type.id, references);
+  replace_result_columns(portal, columns, std::move(references));
+}
+
 Task<> UtilityRunner::prepare_portal(Portal& portal) {
   const std::shared_ptr<const CompiledStatement> compiled = portal.statement->compiled;
   if (const auto* execute = compiled->find_node<ast::ExecuteStatement>()) {
@@ -149,11 +172,7 @@ Task<> UtilityRunner::prepare_portal(Portal& portal) {
                                            session_.transaction.get_format_context());
     if (!types.casts.empty()) {
       // The versions of a type have the same OID, so the client's description stays valid.
-      const auto current = std::make_shared<CompiledStatement>(*compiled);
-      current->result_columns = std::move(types.columns);
-      current->record_types = std::move(types.references);
-      portal.statement = std::make_shared<PreparedStatement>(*portal.statement);
-      portal.statement->compiled = current;
+      replace_result_columns(portal, std::move(types.columns), std::move(types.references));
     }
     portal.has_started = true;
   } else if (const auto* show = compiled->find_node<ast::ShowStatement>()) {

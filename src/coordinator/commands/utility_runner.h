@@ -21,6 +21,9 @@ class UtilityRunner final : public CommandRunner {
   Task<> prepare_portal(Portal& portal) override;
   Task<> declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement) override;
   Task<std::unique_ptr<StatementExecution>> move_cursor(const ast::FetchStatement& fetch) override;
+  // Gives a FETCH that has not started the columns of the cursor that now has its name. The caller
+  // must send their description to the client.
+  void refresh_fetch_columns(Portal& portal);
   Task<> fill_stable_cursors() override;
   Task<> fill_holdable_cursors() override;
 

@@ -569,7 +569,8 @@ void SqlSession::describe_portal(std::string_view name) {
   if (const Cursor* cursor = context_.cursors.find_cursor(name)) {
     return send_description({.returns_rows = true, .result_columns = cursor->get_columns()}, {});
   }
-  const Portal& portal = *portals_.get_portal(name);
+  Portal& portal = *portals_.get_portal(name);
+  utilities_.refresh_fetch_columns(portal);
   send_description(*portal.statement->compiled, portal.result_formats);
 }
 

@@ -278,3 +278,25 @@ def test_cursor_with_calls_reads_table_after_online_ddl(database, query):
     migration.execute("CREATE INDEX ON events (note)")
     migration.execute("INSERT INTO events VALUES (2, 2)")
     check_equal(run_statement(reader, "FETCH ALL ids"), [(1,)])
+
+
+def test_prepared_fetch_describes_current_cursor(database):
+    """SQL-1: a prepared FETCH returns other columns only after a Describe of its portal."""
+    session = database.open_wire_connection()
+    session.run_query("DECLARE results CURSOR WITH HOLD FOR SELECT 1 AS id")
+    extract_rows(session.exchange_messages(encode_parse("FETCH ALL results", "fetch"), SYNC))
+    session.run_query("CLOSE results")
+    session.run_query("DECLARE results CURSOR WITH HOLD FOR SELECT 'a' AS code, 'b' AS label")
+    bind, describe = encode_bind(statement="fetch"), encode_message(b"D", b"P\0")
+    messages = session.exchange_messages(bind, describe, encode_execute(), SYNC)
+    check_equal(extract_rows(messages), [("a", "b")])
+    check_equal(dict(messages)["T"], (("code", 25, -1, 0), ("label", 25, -1, 0)))
+    # Without Describe, the client would decode the rows with the columns of Parse.
+    check_equal(dict(session.exchange_messages(bind, encode_execute(), SYNC))["E"][0], "0A000")
+    # The cursor also must not change between Describe and Execute.
+    session.run_query("BEGIN")
+    extract_rows(session.exchange_messages(
+        encode_bind(statement="fetch", portal="reader"), encode_message(b"D", b"Preader\0"), SYNC))
+    session.run_query("CLOSE results; DECLARE results CURSOR FOR SELECT 1 AS id")
+    check_equal(dict(session.exchange_messages(encode_execute("reader"), SYNC))["E"][0], "0A000")
+    session.run_query("ROLLBACK")
