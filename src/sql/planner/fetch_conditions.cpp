@@ -51,10 +51,14 @@ bool precedes_conditions(const BoundSource& source) {
 // Whether PostgreSQL runs the LATERAL item `source` once for each outer row in every plan. It can
 // turn other subqueries into joins.
 bool is_evaluated_per_row(const BoundSource& source) {
-  const auto* select = std::get_if<std::unique_ptr<BoundSelect>>(&source);
-  if (select == nullptr) return std::holds_alternative<FunctionScanNode>(source);
-  return (*select)->is_function_item || (*select)->limit || (*select)->grouping ||
-         is_evaluated_per_row((*select)->source);
+  if (const auto* operation = std::get_if<std::unique_ptr<BoundSetOperation>>(&source))
+    return !(*operation)->is_simple_union_all;
+  const auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&source);
+  if (subquery == nullptr) return std::holds_alternative<FunctionScanNode>(source);
+  const BoundSelect& select = **subquery;
+  return select.is_function_item || select.limit || select.offset || select.grouping ||
+         select.is_distinct || !select.distinct_on.empty() || !select.windows.empty() ||
+         is_evaluated_per_row(select.source);
 }
 
 bool is_join_key(const Expression& conjunct) {

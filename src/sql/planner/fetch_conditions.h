@@ -19,8 +19,8 @@ ExpressionPtr take_fetch_conditions(BoundSelect& select, const PlanningContext& 
                                     RowDemand source_demand);
 
 // Whether `graph` is one item with such a condition, followed by LATERAL functions or subqueries
-// with LIMIT or aggregates. The condition can guard them, so it stays below the joins, which must
-// read that item row by row.
+// that PostgreSQL runs for each row. The condition can guard them, so it stays below the joins,
+// which must read that item row by row.
 bool has_fetch_condition_before_lateral_items(const JoinGraph& graph,
                                               const PlanningContext& context);
 

@@ -198,6 +198,11 @@ def test_condition_before_lateral_subquery_keeps_setting(check_sql_case):
     check_sql_case()
 
 
+def test_condition_before_unmerged_subquery_follows_setting(check_sql_case):
+    """The same holds if the subquery has OFFSET, DISTINCT, a window call or UNION."""
+    check_sql_case()
+
+
 def test_routine_cursor_keeps_time_zone(check_sql_case):
     """ISO-5: a cursor that PL/pgSQL has opened has the time zone of each FETCH."""
     check_sql_case()
