@@ -127,3 +127,5 @@ and all of `simulation_test` except the tests of scale with 6. Three failed:
 | `ChangeStream.CorrectedClockDelaysNoCommitWithoutControllers` | 55 of 84 | [A bug](bugs/slewed-clock-lags-announcement.md). After its fix, the unchanged test passed with 41 of 41 |
 | `Scenario.IdBlocksIncreaseThroughRestores...` | 2 of 30, and 5 of 101 on ba4bb2b7 | It allowed one skipped block for each request. By its code, a coordinator also skips those of unavailable shards, without a message. Each request may now skip one block of each other id shard, which is looser, but far below the margin of 1,024. It passed with 301 of 301 |
 | `Failover.DemotesASlowWorkerUntilItRecovers` | 4 of 41, and 5 of 41 on ba4bb2b7 | With a delay of 60 ms, the last slow transaction ends after 2.7 s, or in those seeds after 2.96 to 2.98 s. The test allows 2.9 s, and REP-4 promises 3 s. It is unchanged, so another commit can fail it |
+
+A second reader checked the new bound of `Scenario.IdBlocksIncreaseThroughRestores...` against the code: `find_grantable_block` skips the blocks of unavailable shards without a request, so the former bound was wrong.

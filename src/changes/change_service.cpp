@@ -65,7 +65,8 @@ void register_change_service(RpcNode& rpc_node, ClusterView& view, ShardSet& sha
         consumed = std::max(consumed, request.consumed_timestamp());
         proto::ChangeRetentionResponse response;
         response.set_wall_time(lag_clock->sample_time(environment.loop.get_wall_time(),
-                                                      environment.clock.generate_timestamp()));
+                                                      environment.clock.generate_timestamp(),
+                                                      environment.loop.get_time()));
         response.set_is_disk_space_low(environment.store.is_disk_space_low());
         rpc_node.send_response(caller, response);
       });

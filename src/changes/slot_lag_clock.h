@@ -2,33 +2,36 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
-#include <utility>
+#include <optional>
 
 #include "common/ids.h"
+#include "runtime/event_loop.h"
 
 namespace tessera {
 
-// A worker's time for the lag of slots: its wall clock without the steps that commit timestamps,
-// and so the slots' positions, have not followed. That happens while the leading clock is frozen.
+// A worker's time for the lag of slots: its wall clock without the steps that are recent, or that
+// commit timestamps, and so the slots' positions, have not followed. The latter happens while the
+// leading clock is frozen.
 class SlotLagClock {
  public:
+  // The leading clock later follows all steps at once, and clients need time to confirm that rise.
+  static constexpr size_t kWindowSize = 30;
+
   // Takes one sample for each check of the slots, which is about one per second.
-  Timestamp sample_time(Timestamp wall_time, Timestamp hybrid_time) {
-    const Timestamp offset = wall_time - std::min(wall_time, hybrid_time);
-    // An offset of only one sample is a step that the leading clock is about to follow.
-    offsets_[sample_count_++ % offsets_.size()] =
-        std::min(offset, std::exchange(previous_offset_, offset));
+  Timestamp sample_time(Timestamp wall_time, Timestamp hybrid_time, TimePoint now) {
+    const Duration wall_offset = Duration(wall_time) - now.time_since_epoch();
+    const Duration step = wall_offset - previous_wall_offset_.value_or(wall_offset);
+    previous_wall_offset_ = wall_offset;
+    offsets_[sample_count_++ % offsets_.size()] = std::max<Timestamp>(
+        wall_time - std::min(wall_time, hybrid_time), std::max(step, Duration::zero()).count());
     return wall_time - std::min(wall_time, std::ranges::max(offsets_));
   }
 
  private:
-  // The leading clock later follows all steps at once, and clients need time to confirm that rise.
-  static constexpr size_t kWindowSize = 30;
-
   std::array<Timestamp, kWindowSize> offsets_{};
   size_t sample_count_ = 0;
-  Timestamp previous_offset_ = std::numeric_limits<Timestamp>::max();
+  // The wall clock minus the monotonic one.
+  std::optional<Duration> previous_wall_offset_;
 };
 
 }  // namespace tessera

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "changes/change_messages.pb.h"
+#include "changes/slot_lag_clock.h"
 #include "common/metrics.h"
 #include "coordinator/logical/lsn.h"
 #include "metadata/heartbeat.pb.h"
@@ -150,15 +151,20 @@ TEST_F(ChangeStream, WorkerWithoutReplicasKeepsTheHorizonDuringAnOutage) {
   expect_equal_copy();
 }
 
+// A step of the wall clocks counts as lag only after this time, at one check per second.
+constexpr Duration kStepGracePeriod = SlotLagClock::kWindowSize * 1s;
+
 TEST_F(ChangeStream, DefaultLagLimitFollowsTheMajorityOfTheWallClocks) {
   const std::string query = "SELECT wal_status FROM pg_replication_slots";
   subscriber_.is_paused = true;
   simulator_.run_for(1s);
   first_.primary->shift_wall_clock(48h);
-  simulator_.run_for(10s);
+  simulator_.run_for(kStepGracePeriod + 10s);
   EXPECT_EQ(cluster_.run_with_retries(query), "reserved");
   for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(48h);
-  simulator_.run_for(5s);
+  simulator_.run_for(kStepGracePeriod - 2s);
+  EXPECT_EQ(cluster_.run_with_retries(query), "reserved");
+  simulator_.run_for(7s);
   EXPECT_EQ(cluster_.run_with_retries(query), "lost");
 }
 
@@ -184,6 +190,15 @@ TEST_F(ChangeStream, ClockStepsWithoutControllersInvalidateNoCurrentSlot) {
   for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(25h);
   simulator_.run_for(60s);
   EXPECT_EQ(cluster_.run_with_retries(query), "lost");
+}
+
+TEST_F(ChangeStream, SingleClockStepInvalidatesNoCurrentSlot) {
+  for (int count = 0; count < 6; ++count) {
+    simulator_.run_for(40s + 170ms);
+    for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(25h);
+  }
+  simulator_.run_for(40s);
+  EXPECT_EQ(cluster_.run_with_retries("SELECT wal_status FROM pg_replication_slots"), "reserved");
 }
 
 TEST_F(ChangeStream, ConfirmingTheNextLsnSkipsNoCommitOfTheNextNanosecond) {
@@ -527,12 +542,16 @@ TEST_F(ChangeStream, ReadDuringTheInvalidationOfTheLastSlotOmitsNoChange) {
   SimulatedProcess& process = simulator_.add_process("reader");
   RpcServer& server = process.own_object(create_rpc_server(process, "", "tessera"));
   RpcPeer& worker = server.get_node(0).get_peer(first_.primary->get_name() + ":1", 0);
-  bool is_checking_lag = false;
+  size_t check_count = 0;
   cluster_.tap.add_listener([&](const TappedFrame& frame) {
-    is_checking_lag |= frame.is_request<proto::ChangeRetentionNotice>();
+    check_count += frame.is_request<proto::ChangeRetentionNotice>() ? 1 : 0;
   });
   for (auto& node : cluster_.workers) node.process.shift_wall_clock(48h);
-  ASSERT_TRUE(simulator_.run_until([&] { return is_checking_lag; }));
+  simulator_.run_for(kStepGracePeriod - 2s);
+  ASSERT_TRUE(simulator_.run_until([&] { return check_count == SlotLagClock::kWindowSize; }));
+  simulator_.run_for(200ms);
+  ASSERT_EQ(cluster_.run_with_retries("SELECT wal_status FROM pg_replication_slots"), "reserved");
+  ASSERT_TRUE(simulator_.run_until([&] { return check_count > SlotLagClock::kWindowSize; }));
   int empty_count = 0;
   for (int count = 0; count < 200; ++count)
     process.get_loop(0).spawn_task(count_empty_batches(worker, *request, empty_count));
