@@ -64,14 +64,18 @@ class HybridClock {
 
  private:
   Timestamp read_physical_time() {
-    if (!is_leased_) {
-      return leading_clock_offset_ == Duration::min() ? loop_.get_wall_time()
-                                                      : follow_leading_clock();
-    }
-    const TimePoint raw_time = loop_.get_raw_time();
+    if (!is_leased_) return read_unleased_time();
+    const Timestamp cluster_time = interval_.get_latest(loop_.get_raw_time());
     is_leased_ = loop_.get_time() < lease_.expiry;
-    if (!is_leased_) return lease_.end + 1;
-    return std::min(interval_.get_latest(raw_time), lease_.end) + 1;
+    if (is_leased_ && cluster_time <= lease_.end) return cluster_time + 1;
+    // The expiry follows the end by a margin for clock rates. CommitAnnouncer requires that this
+    // clock also advances during that margin.
+    return std::max(lease_.end + 1, read_unleased_time());
+  }
+
+  Timestamp read_unleased_time() {
+    return leading_clock_offset_ == Duration::min() ? loop_.get_wall_time()
+                                                    : follow_leading_clock();
   }
 
   Timestamp follow_leading_clock() {

@@ -380,6 +380,35 @@ TEST_F(IsolatedMajority, CommitFollowsOneFromACorrectedClock) {
   expect_ordered_commits();
 }
 
+TEST_F(IsolatedMajority, CommitsKeepTheirOrderWhileTimeLeasesExpire) {
+  const auto& clock_snapshots = get_counter("snapshots_total", "", {{"source", "clock"}});
+  const double initial_count = clock_snapshots.Value();
+  run_statement("SET tessera.clock_snapshots = on");
+  for (int count = 0; count < 200; ++count) {
+    run_statement("SELECT sum(balance) FROM accounts");
+    simulator_.run_for(50ms);
+  }
+  ASSERT_GT(clock_snapshots.Value(), initial_count);
+  // The deposits alternate between the two accounts, and start with `connected_`.
+  subscriber_.check_rows = [this] {
+    const auto get_balance = [this](const ScenarioCluster::Account& account) {
+      const auto row = std::ranges::find(subscriber_.rows, std::to_string(account.id),
+                                         [](const auto& values) { return values[0]; });
+      return std::stoi((*row)[1]);
+    };
+    EXPECT_GE(get_balance(*connected_), get_balance(second_));
+    EXPECT_LE(get_balance(*connected_), get_balance(second_) + 1);
+  };
+  start_partition();
+  const TimePoint end_time = client_.get_loop().get_time() + 2s;
+  while (client_.get_loop().get_time() < end_time) {
+    ASSERT_EQ(cluster_.run_query(client_, make_deposit(*connected_)), "");
+    ASSERT_EQ(cluster_.run_query(other_client_, make_deposit(second_)), "");
+  }
+  cluster_.heal_cluster();
+  expect_equal_copy();
+}
+
 TEST_F(ChangeStream, CorrectedClockDelaysNoCommitWithoutControllers) {
   subscriber_.is_paused = true;
   SqlClient& other_client = open_client(cluster_, 1);

@@ -392,5 +392,20 @@ TEST(HybridClock, StaysAboveAnExpiredTimeLease) {
   EXPECT_GT(clock.generate_timestamp(), lease.end);
 }
 
+TEST(HybridClock, FollowsTheLeadingClockAfterTheEndOfATimeLease) {
+  Simulator simulator(1);
+  EventLoop& loop = simulator.add_process("worker").get_loop(0);
+  HybridClock clock(loop);
+  clock.set_leading_clock_offset(1h);
+  const Timestamp cluster_time = clock.get_leading_time();
+  clock.renew_lease({1, cluster_time + kTimeLeaseDuration.count(), loop.get_time() + 1s},
+                    {loop.get_raw_time(), cluster_time, cluster_time});
+  // The second sample is between the lease's end and its expiry.
+  for (int sample_index = 0; sample_index < 3; ++sample_index) {
+    simulator.run_for(400ms);
+    EXPECT_GE(clock.generate_timestamp(), clock.get_leading_time()) << sample_index;
+  }
+}
+
 }  // namespace
 }  // namespace tessera
