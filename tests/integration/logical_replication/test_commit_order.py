@@ -79,6 +79,52 @@ def test_isolated_majority_inverts_commits(
                 [first_key, second_key])
 
 
+@intermittent_bug
+@pytest.mark.exclusive
+@pytest.mark.namespaces
+def test_restarts_in_partition_invert_commits(start_partitioned_cluster, tmp_path, monkeypatch):
+    """FEED-2: the commits of restarted workers follow those of an isolated, faster clock."""
+    set_clock_offsets(tmp_path, "worker-4", wall_offset=600 * 10**9)
+    for name, value in build_clock_fault_environment(tmp_path).items():
+        monkeypatch.setenv(name, value)
+    cluster = start_partitioned_cluster(workers=6, shards=6)
+    cluster.session_type = Session
+    sessions = [cluster.open_session(index) for index in range(2)]
+    sessions[0].run_query(SCHEMA + "; TRUNCATE items")
+    roles = [read_replica_roles(sessions[0].connection, shard_id) for shard_id in range(6)]
+    replicas = [{primary, *followers} for primary, followers in roles]
+    isolated_shard = next(index for index in range(6) if not replicas[index] & replicas[0])
+    assert "worker-4" in replicas[isolated_shard]
+    first_keys, *later_keys = zip(*(
+        find_keys(sessions[0].connection, "items", shard_id, 4)
+        for shard_id in (0, isolated_shard)))
+
+    def insert_alternately(keys):
+        for session, key in zip(sessions, keys):
+            statement = f"INSERT INTO items VALUES ({key}) ON CONFLICT DO NOTHING"
+            assert not retry_query(session, statement, 60).sqlstate
+
+    consumer = Consumer(cluster)
+    consumer.create_slot()
+    # The announcements of these commits measure the leading clock.
+    time.sleep(2)
+    insert_alternately(first_keys)
+    isolated_names = [*replicas[isolated_shard], "coordinator-2"]
+    cluster.block_links(
+        isolated_names, [name for name in cluster.list_nodes() if name not in isolated_names])
+    restarted_names = [*replicas[0], *cluster.list_nodes("controller")]
+    cluster.kill_nodes(*restarted_names)
+    # The downtime exceeds the lead of the timestamp ceiling, from which the workers restart.
+    time.sleep(4)
+    cluster.restart_nodes(*restarted_names)
+    for keys in later_keys:
+        insert_alternately(keys)
+    cluster.heal_network()
+    consumer.start_stream()
+    expected_keys = list(itertools.chain(first_keys, *later_keys))
+    check_equal([int(consumer.read_transaction()[0][2][0]) for _ in expected_keys], expected_keys)
+
+
 @pytest.mark.exclusive
 def test_corrected_clock_blocks_commits(start_cluster, tmp_path):
     """REP-6: commits continue without controllers after a wall clock has been ahead."""
