@@ -18,6 +18,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
   - [A lost update of primary keys](bugs/lost-key-update-hides-rows.md) before a lost redistribution: omitted rows are saved, but others are repeated. A row identity that survives such an update is untried.
   - Stopped clocks: [reads and writes are confirmed](confirmation-rounds.md), and so are [cached definitions](bugs/stopped-clocks-extend-definition-lease.md), except [the bootstrap superuser's sequences](bugs/stopped-clocks-keep-sequence-range.md) and during an outage of shard 0. Not confirmed is a snapshot whose coordinator and worker [both stop during its rounds](bugs/stopped-clock-breaks-snapshot-order.md).
   - A clock's step just before a partition: [limiting the rise failed](bugs/clock-step-inverts-feed.md). Following only the median clock at once is untried.
+  - Restarts during a partition, with unequal wall clocks: [continuing from the recovered clock failed](bugs/restarts-in-partition-invert-feed.md). Storing the leading clock is untried.
   - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans: [attempts](bugs/cursor-keeps-time-zone.md) at both failed. The remaining volatile calls, and an unquoted body of 0.5 that [calls two overloads](bugs/view-of-0-5-calls-both-overloads.md).
   - The calls of a `FOR UPDATE` query follow the lock. [An attempt](bugs/call-follows-row-lock.md) corrected most cases, but repeats the writes of existing programs.
   - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), an [older copy](bugs/older-copy-before-redistribution.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
