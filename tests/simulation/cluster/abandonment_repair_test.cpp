@@ -5,6 +5,7 @@
 
 #include <array>
 #include <set>
+#include <utility>
 
 #include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/locks/lock_announcements.pb.h"
@@ -797,6 +798,53 @@ TEST_F(AbandonmentRepair, KeepsEachRowOnceIfNoManifestIdentifiesIt) {
         << cases[index];
   }
 }
+
+class LostRepair : public AbandonmentRepair, public testing::WithParamInterface<bool> {};
+
+TEST_P(LostRepair, SavesTheRowsThatTheFirstReplayHasCopied) {
+  const std::string randomization = "ALTER TABLE {0} ALTER id TYPE text USING gen_random_uuid();";
+  const std::vector<std::string> cases{
+      randomization, randomization + randomization,
+      "ALTER TABLE {0} ALTER id TYPE text USING id || 'x';" + randomization,
+      randomization + "ALTER TABLE {0} ALTER number TYPE bigint"};
+  table_count = static_cast<int>(cases.size());
+  run_for_each_table(
+      "CREATE TABLE {0} (id text PRIMARY KEY, number int);"
+      "SELECT create_distributed_table('{0}', 'id');"
+      "INSERT INTO {0} SELECT id, id FROM generate_series(1, 1000) id");
+  stop_lagging_worker();
+  for (int index = 0; index < table_count; ++index)
+    ASSERT_EQ(run_with_retries(fmt::format(fmt::runtime(cases[index]), fmt::format("t{}", index))),
+              "");
+  simulator.run_for(5s);
+  // Without coordinators, the repair starts only after the next worker has stopped.
+  for (auto& coordinator : coordinators) coordinator.process.crash_process();
+  lose_workers();
+  abandon_lost_workers();
+  for (WorkerNode* worker : lost) restart_with_disk(*worker, {});
+  simulator.run_for(30s);
+  // The abandonment has moved replicas to the two remaining workers.
+  lagging = std::exchange(lost, {lagging, other})[GetParam() ? 1 : 0];
+  stop_lagging_worker();
+  for (auto& coordinator : coordinators) coordinator.process.restart_process();
+  simulator.run_for(30s);
+  for (int index = 0; index < table_count; ++index)
+    ASSERT_EQ(run_with_retries(fmt::format("SELECT count(*) FROM t{}", index)), "1000");
+  lose_workers();
+  abandon_lost_workers();
+  simulator.run_for(30s);
+  for (int index = 0; index < table_count; ++index) {
+    const std::string query = run_with_retries(fmt::format(
+        "SELECT string_agg('SELECT number::int FROM ' || tablename, ' UNION ') FROM pg_tables "
+        "WHERE tablename ~ '^t{}($|_unconverted)'",
+        index));
+    EXPECT_EQ(run_with_retries(fmt::format("SELECT count(DISTINCT number) FROM ({}) r", query)),
+              "1000")
+        << cases[index];
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AbandonmentRepair, LostRepair, testing::Bool());
 
 TEST_F(AbandonmentRepair, DetachesTheSequenceOfADroppedColumn) {
   ASSERT_EQ(run_with_retries("CREATE TABLE orders (id int PRIMARY KEY, amount int, number serial);"

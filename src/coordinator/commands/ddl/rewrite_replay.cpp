@@ -125,6 +125,13 @@ bool preserves_column_text(const RewriteRecord& record, uint32_t index) {
           (is_integer_type(new_column.type.id) || new_column.type.id == TypeId::kText));
 }
 
+// A repair ends with such a rewrite. A false positive only causes a needless comparison.
+bool can_be_repair(const RewriteRecord& record) {
+  return record.new_values.empty() && record.source.placement == record.target.placement &&
+         record.source.primary_key == record.target.primary_key &&
+         record.source.columns.size() == record.target.columns.size();
+}
+
 class EmptyStream final : public ShardStream {
  public:
   Task<bool> read_batch(std::string& /*batch*/) override { co_return false; }
@@ -254,6 +261,28 @@ Task<> RewriteReplay::find_steps() {
   steps_.erase(steps_.begin(), std::ranges::find_if(steps_, [](const Step& step) {
                  return !step.source_shard_ids.empty();
                }));
+  co_await find_records_before_repair();
+}
+
+// A replay also writes to the shards that already have its target. Those that then lose the repair
+// lack these rows, although they have the target.
+Task<> RewriteReplay::find_records_before_repair() {
+  const auto newest_repair =
+      std::ranges::find_if(steps_.rbegin(), steps_.rend(),
+                           [](const Step& step) { return can_be_repair(*step.record); });
+  const bool has_later_repair = std::ranges::any_of(later_relations_, [this](const auto& later) {
+    return can_be_repair(*find_record(&RewriteRecord::target, later.relation->id));
+  });
+  if (!has_later_repair && newest_repair == steps_.rend()) co_return;
+  const RelationId repaired_id = has_later_repair ? table_.id : newest_repair->record->source.id;
+  for (const RewriteRecord* record = find_record(&RewriteRecord::target, repaired_id);
+       record != nullptr; record = find_record(&RewriteRecord::target, record->source.id)) {
+    const std::vector<ShardId> all_ids =
+        list_relation_shards(record->source, session_.loop.cluster_view.get_shard_count());
+    const std::vector<ShardId> missing_ids =
+        co_await list_shards_without_relation(session_.loop, record->source.id, all_ids);
+    records_before_repair_.emplace_back(record, subtract_shards(all_ids, missing_ids));
+  }
 }
 
 Task<> RewriteReplay::skip_used_values(uint32_t column_index) {
@@ -562,14 +591,16 @@ Task<> RewriteReplay::copy_rows(const Violations& violations, bool saves_failing
   co_await save_unidentified_rows();
 }
 
-std::vector<uint32_t> RewriteReplay::list_preserved_columns(const Step& step) const {
+std::vector<uint32_t> RewriteReplay::list_preserved_columns(const RewriteRecord& record) const {
+  std::vector<const RewriteRecord*> chain{find_record(&RewriteRecord::target, table_.id)};
+  while (chain.back() != &record)
+    chain.push_back(find_record(&RewriteRecord::target, chain.back()->source.id));
   std::vector<uint32_t> indexes;
-  for (uint32_t index = 0; index < step.record->source.columns.size(); ++index) {
-    const auto preserves_column = [index](const Step& later) {
-      return preserves_column_text(*later.record, index);
+  for (uint32_t index = 0; index < record.source.columns.size(); ++index) {
+    const auto preserves_column = [index](const RewriteRecord* later) {
+      return preserves_column_text(*later, index);
     };
-    if (!table_.columns[index].is_dropped &&
-        std::all_of(&step, &steps_.back() + 1, preserves_column))
+    if (!table_.columns[index].is_dropped && std::ranges::all_of(chain, preserves_column))
       indexes.push_back(index);
   }
   return indexes;
@@ -588,7 +619,7 @@ Task<> RewriteReplay::save_unidentified_rows() {
         });
     // From `restarted_step_` on, copy_all_rows has copied or saved each row.
     if (!precedes_distribution || &step == restarted_step_) break;
-    const std::vector<uint32_t> column_indexes = list_preserved_columns(step);
+    const std::vector<uint32_t> column_indexes = list_preserved_columns(*step.record);
     co_await save_missing_rows(session_, table_, step.record->source, step.stale_source_shard_ids,
                                column_indexes);
   }
@@ -597,6 +628,13 @@ Task<> RewriteReplay::save_unidentified_rows() {
 Task<> RewriteReplay::save_earlier_rows() {
   for (const Step& step : steps_)
     co_await save_unconverted_rows(session_, table_, step.record->source, step.source_shard_ids);
+}
+
+Task<> RewriteReplay::save_rows_of_lost_repair() {
+  for (const auto& [record, shard_ids] : records_before_repair_) {
+    const std::vector<uint32_t> column_indexes = list_preserved_columns(*record);
+    co_await save_missing_rows(session_, table_, record->source, shard_ids, column_indexes);
+  }
 }
 
 Task<> RewriteReplay::save_later_rows() {

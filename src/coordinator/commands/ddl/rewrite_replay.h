@@ -3,6 +3,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "coordinator/commands/ddl/rewrite_log.h"
@@ -48,7 +49,10 @@ class RewriteReplay {
   Task<> copy_rows(const Violations& violations, bool saves_failing_rows);
   // The alternative if the conversions fail: calls save_unconverted_rows for them.
   Task<> save_earlier_rows();
-  // Calls that for the last target of the rewrites that follow get_table, and drops their targets.
+  // Calls save_missing_rows for the sources that precede a lost repair. Call it after either of
+  // those two functions.
+  Task<> save_rows_of_lost_repair();
+  // Calls save_unconverted_rows for the last target of the rewrites that follow get_table, and drops their targets.
   Task<> save_later_rows();
 
  private:
@@ -73,6 +77,8 @@ class RewriteReplay {
   // Returns null if no record has the relation `id` on that side.
   [[nodiscard]] const RewriteRecord* find_record(RelationDescriptor RewriteRecord::* side,
                                                  RelationId id) const;
+  // Fills `records_before_repair_`. Needs `steps_` and `later_relations_`.
+  Task<> find_records_before_repair();
   // Moves the sequences of a column past the values that get_table and the sources have, because
   // those can have been drawn in lost commits.
   Task<> skip_used_values(uint32_t column_index);
@@ -101,8 +107,8 @@ class RewriteReplay {
   // Copies the rows that belong to the shards which lack `target`.
   Task<> copy_by_shard(const Step& step, RelationDescriptor target);
   Task<> run_step(const Step& step, const Violations& violations, bool saves_failing_rows);
-  // Returns the indexes of the columns whose text neither `step` nor a later one changes.
-  [[nodiscard]] std::vector<uint32_t> list_preserved_columns(const Step& step) const;
+  // Returns the indexes of the columns whose text no rewrite from `record` to get_table changes.
+  [[nodiscard]] std::vector<uint32_t> list_preserved_columns(const RewriteRecord& record) const;
   // A redistribution omits rows by their primary keys, which a lost UPDATE can have changed. So
   // this calls save_missing_rows for the stale sources.
   Task<> save_unidentified_rows();
@@ -113,6 +119,8 @@ class RewriteReplay {
   // Both are oldest first.
   std::vector<Step> steps_;
   std::vector<LaterRelation> later_relations_;
+  // The records that precede a lost repair, and the shards on which their sources exist.
+  std::vector<std::pair<const RewriteRecord*, std::vector<ShardId>>> records_before_repair_;
   std::set<uint32_t> unstable_columns_;
   // Null, or the first step that cannot tell which rows its target has. It and all later ones call
   // copy_all_rows.

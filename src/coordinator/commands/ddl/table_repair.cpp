@@ -166,6 +166,7 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
   co_await (method.rows == RowRepair::kSave
                 ? replay.save_earlier_rows()
                 : replay.copy_rows(violations, method.rows == RowRepair::kReplayConvertibleRows));
+  co_await replay.save_rows_of_lost_repair();
   co_await replay.save_later_rows();
   // remove_retired_relations drops the relations of the records that the catalog's shard has.
   for (const RewriteRecord& record : records) co_await add_rewrite_to_catalog(session, record);
