@@ -14,7 +14,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
   - Random keys before a lost redistribution: [two attempts failed](bugs/random-keys-before-redistribution.md), the second with a chained manifest.
-  - [A second abandonment during a repair](bugs/second-abandonment-during-repair.md) has had no attempt.
+  - [A second abandonment during a repair](bugs/second-abandonment-during-repair.md): the missing rows are saved, not restored. Detecting a lost repair that did not rewrite its table is untried.
   - [A lost update of primary keys](bugs/lost-key-update-hides-rows.md) before a lost redistribution: omitted rows are saved, but others are repeated. A row identity that survives such an update is untried.
   - Stopped clocks: [reads and writes are confirmed](confirmation-rounds.md), and so are [cached definitions](bugs/stopped-clocks-extend-definition-lease.md), except [the bootstrap superuser's sequences](bugs/stopped-clocks-keep-sequence-range.md) and during an outage of shard 0. Not confirmed is a snapshot whose coordinator and worker [both stop during its rounds](bugs/stopped-clock-breaks-snapshot-order.md).
   - A clock's step just before a partition: [limiting the rise failed](bugs/clock-step-inverts-feed.md). Following only the median clock at once is untried.

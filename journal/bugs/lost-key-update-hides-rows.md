@@ -17,3 +17,5 @@ A row identity that survives an update of the key would change the row format, a
 
 **Tests:** `test_lost_key_update_saves_omitted_rows`, `AbandonmentRepair.SavesTheRowsThatALostKeyUpdateHides`, `SavesNoRowOfAnUnchangedTable` and `CompletesARedistributionBeforeALostLabel`.
 `test_lost_key_update_repeats_and_omits_rows` is an expected failure.
+
+The saved text had the rewrite's `extra_float_digits`, which could round floating-point values. Saving now sets it to 1. This was checked by hand, and has no test.

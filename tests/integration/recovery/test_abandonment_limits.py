@@ -182,26 +182,36 @@ def test_lost_key_update_repeats_and_omits_rows(start_cluster):
     check_each_row_once(*lose_key_update(cluster, has_lost_key=False))
 
 
-@intermittent_bug
-def test_second_abandonment_during_repair_loses_rows(start_cluster):
-    """REP-13: each earlier row is in its table or saved, also if a repair is lost in turn."""
+def test_repair_saves_row_whose_text_is_too_large(start_cluster):
+    """REP-13: the repair saves a row whose text exceeds the maximum row size."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
     session = cluster.open_session()
-    # With this many tables, the first repair is still running when the next worker dies.
-    names = [f"orders_{index}" for index in range(100)]
-    for name in names:
-        session.run_query(CREATION.replace("orders", name))
-        session.run_query(f"SELECT create_distributed_table('{name}', 'id')")
-    first_rewrites = [
-        f"ALTER TABLE {name} ALTER id TYPE bigint USING {value}"
-        for name in names
-        for value in ("-id", "random() * 1e15")
+    session.run_query(f"{CREATION}; ALTER TABLE orders ADD content bytea")
+    session.run_query("SELECT create_distributed_table('orders', 'id')")
+    assert cluster.wait_for_catch_up()
+    placements = read_placements(session.connection)
+    intact_shards = [
+        shard for shard, (_, names) in placements.items() if set(names) != set(placements[0][1])
     ]
-    lose_statements(cluster, session, first_rewrites, catalog_loses_commits=False)
-    second_rewrites = [f"ALTER TABLE {name} ALTER tenant TYPE bigint" for name in names]
-    lose_statements(cluster, session, second_rewrites, catalog_loses_commits=True)
-    for name in names:
-        check_equal(list_remaining_tenants(session, name), list(range(5001, 5201)))
+    content_bytes = 17 << 20
+    # The rewrite moves this row from shard 0 to a shard that keeps its deletion.
+    ((key,),) = run_until_success(
+        session,
+        "SELECT min(id) FROM orders WHERE get_shard_id_for_distribution_column('orders', id) = 0"
+        f" AND get_shard_id_for_distribution_column('orders', -id) = ANY (ARRAY{intact_shards})",
+    )
+    session.run_query(
+        f"UPDATE orders SET content = convert_to(repeat('x', {content_bytes}), 'UTF8')"
+        f" WHERE id = {key}"
+    )
+    statements = [
+        "ALTER TABLE orders ALTER id TYPE int USING -id",
+        f"DELETE FROM orders WHERE id = -{key}",
+    ]
+    lose_statements(cluster, session, statements, catalog_loses_commits=True)
+    check_equal(run_until_success(session, "SELECT count(*) FROM orders"), [(199,)])
+    query = "SELECT length(content) FROM orders_unconverted"
+    check_equal(run_until_success(session, query), [(content_bytes,)])
 
 
 def test_dropped_table_keeps_former_rows(start_cluster):

@@ -19,7 +19,6 @@
 #include "coordinator/commands/ddl/rewrite_manifest.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_loader.h"
-#include "coordinator/commands/ddl/unconverted_rows.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/row_batch.h"
@@ -182,6 +181,14 @@ Task<> change_on_shards(SessionContext& session, RelationChange change,
 }  // namespace
 
 bool Violations::add_violation(const SqlError& error) {
+  if (error.sqlstate == SqlState::kProgramLimitExceeded && allows_comparison()) {
+    ++limit_error_count_;
+    spdlog::warn("repairing again without {}: {}",
+                 allows_comparison() ? "converting saved rows to text"
+                                     : "comparing the table with its former rows",
+                 error.message);
+    return true;
+  }
   const bool is_new = (error.sqlstate == SqlState::kNotNullViolation &&
                        column_names_.insert(error.column_name).second) ||
                       (error.sqlstate == SqlState::kCheckViolation &&
@@ -267,9 +274,8 @@ Task<> RewriteReplay::find_steps() {
 // A replay also writes to the shards that already have its target. Those that then lose the repair
 // lack these rows, although they have the target.
 Task<> RewriteReplay::find_records_before_repair() {
-  const auto newest_repair =
-      std::ranges::find_if(steps_.rbegin(), steps_.rend(),
-                           [](const Step& step) { return can_be_repair(*step.record); });
+  const auto newest_repair = std::ranges::find_if(
+      steps_.rbegin(), steps_.rend(), [](const Step& step) { return can_be_repair(*step.record); });
   const bool has_later_repair = std::ranges::any_of(later_relations_, [this](const auto& later) {
     return can_be_repair(*find_record(&RewriteRecord::target, later.relation->id));
   });
@@ -375,11 +381,25 @@ bool RewriteReplay::keeps_primary_key(const RewriteRecord& record) const {
          });
 }
 
+Task<> RewriteReplay::save_rows(const RelationDescriptor& relation,
+                                std::span<const ShardId> shard_ids,
+                                std::span<const std::string> keys) {
+  return save_unconverted_rows(session_, table_, relation, shard_ids, violations_.get_saved_types(),
+                               keys);
+}
+
+Task<> RewriteReplay::compare_source(const RewriteRecord& record,
+                                     std::span<const ShardId> shard_ids) {
+  if (!violations_.allows_comparison()) co_return;
+  const std::vector<uint32_t> column_indexes = list_preserved_columns(record);
+  co_await save_missing_rows(session_, table_, record.source, shard_ids,
+                             violations_.get_saved_types(), column_indexes);
+}
+
 Task<> RewriteReplay::set_rows_aside() {
   co_await lock_on_shards(session_, table_);
-  co_await save_unconverted_rows(
-      session_, table_, table_,
-      list_relation_shards(table_, session_.loop.cluster_view.get_shard_count()));
+  co_await save_rows(table_,
+                     list_relation_shards(table_, session_.loop.cluster_view.get_shard_count()));
   std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(strip_table(table_))};
   co_await session_.transaction.run_plan(co_await plan_definition_query(
       session_, "DELETE FROM " + format_qualified_name(table_.get_qualified_name()),
@@ -474,8 +494,7 @@ Task<bool> RewriteReplay::try_copy_by_manifest(const Step& step, RelationDescrip
 
 Task<> RewriteReplay::copy_all_rows(const Step& step, RelationDescriptor target) {
   const RelationDescriptor& source = step.record->source;
-  if (&step != restarted_step_)
-    co_await save_unconverted_rows(session_, table_, source, step.source_shard_ids);
+  if (&step != restarted_step_) co_await save_rows(source, step.source_shard_ids);
   if (&step == &steps_.back()) {
     co_await set_rows_aside();
   } else {
@@ -499,7 +518,7 @@ Task<> RewriteReplay::copy_by_shard(const Step& step, RelationDescriptor target)
       restarted_step_ = &step;
       co_return co_await copy_all_rows(step, std::move(target));
     }
-    co_await save_unconverted_rows(session_, table_, record.source, uncertain_ids);
+    co_await save_rows(record.source, uncertain_ids);
   }
   const bool copies_displaced_rows = has_displaced_rows_ && !record.changes_shards();
   has_displaced_rows_ = copies_displaced_rows;
@@ -526,11 +545,10 @@ std::vector<ShardId> RewriteReplay::list_input_shards(const Step& step) const {
   return shard_ids;
 }
 
-Task<> RewriteReplay::run_step(const Step& step, const Violations& violations,
-                               bool saves_failing_rows) {
+Task<> RewriteReplay::run_step(const Step& step, bool saves_failing_rows) {
   const RewriteRecord& record = *step.record;
   RelationDescriptor target = record.target;
-  violations.relax_constraints(target);
+  violations_.relax_constraints(target);
   target.indexes.clear();
   target.version = table_.version;
   if (target.id != table_.id) {
@@ -555,7 +573,7 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations,
   if (saves_failing_rows) failing_keys_ = co_await list_failing_keys(step, target);
   if (!failing_keys_.empty()) {
     const std::vector<ShardId> shard_ids = list_input_shards(step);
-    co_await save_unconverted_rows(session_, table_, record.source, shard_ids, failing_keys_);
+    co_await save_rows(record.source, shard_ids, failing_keys_);
   }
   if (restarted_step_ != nullptr) {
     co_await copy_all_rows(step, target);
@@ -570,7 +588,7 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations,
   if (has_other_inputs ||
       (can_read_tables && session_.access_share_locks.get_lock_count() > initial_lock_count_)) {
     const std::vector<ShardId> shard_ids = list_input_shards(step);
-    co_await save_unconverted_rows(session_, table_, record.source, shard_ids);
+    co_await save_rows(record.source, shard_ids);
   }
   has_original_keys_ = target.primary_key.empty() ? has_original_keys_ && record.keeps_row_keys() &&
                                                         record.transaction_timestamp.has_value()
@@ -579,13 +597,13 @@ Task<> RewriteReplay::run_step(const Step& step, const Violations& violations,
     co_await change_table_storage(session_, target, {id, version, 0});
 }
 
-Task<> RewriteReplay::copy_rows(const Violations& violations, bool saves_failing_rows) {
+Task<> RewriteReplay::copy_rows(bool saves_failing_rows) {
   initial_lock_count_ = session_.access_share_locks.get_lock_count();
   const SessionSettings initial_settings = session_.settings;
   for (const Step& step : steps_) {
     // Unlike RESET, this makes the custom settings of the previous record undefined.
     session_.settings = initial_settings;
-    co_await run_step(step, violations, saves_failing_rows);
+    co_await run_step(step, saves_failing_rows);
   }
   session_.catalog.set_recorded_entries({});
   co_await save_unidentified_rows();
@@ -619,28 +637,23 @@ Task<> RewriteReplay::save_unidentified_rows() {
         });
     // From `restarted_step_` on, copy_all_rows has copied or saved each row.
     if (!precedes_distribution || &step == restarted_step_) break;
-    const std::vector<uint32_t> column_indexes = list_preserved_columns(*step.record);
-    co_await save_missing_rows(session_, table_, step.record->source, step.stale_source_shard_ids,
-                               column_indexes);
+    co_await compare_source(*step.record, step.stale_source_shard_ids);
   }
 }
 
 Task<> RewriteReplay::save_earlier_rows() {
-  for (const Step& step : steps_)
-    co_await save_unconverted_rows(session_, table_, step.record->source, step.source_shard_ids);
+  for (const Step& step : steps_) co_await save_rows(step.record->source, step.source_shard_ids);
 }
 
 Task<> RewriteReplay::save_rows_of_lost_repair() {
   for (const auto& [record, shard_ids] : records_before_repair_) {
-    const std::vector<uint32_t> column_indexes = list_preserved_columns(*record);
-    co_await save_missing_rows(session_, table_, record->source, shard_ids, column_indexes);
+    co_await compare_source(*record, shard_ids);
   }
 }
 
 Task<> RewriteReplay::save_later_rows() {
   if (later_relations_.empty()) co_return;
-  co_await save_unconverted_rows(session_, table_, *later_relations_.back().relation,
-                                 later_relations_.back().shard_ids);
+  co_await save_rows(*later_relations_.back().relation, later_relations_.back().shard_ids);
   for (const auto& [relation, shard_ids] : later_relations_) {
     co_await change_on_shards(session_, {relation->id, kAnyRelationVersion, 0}, shard_ids);
     for (const RelationVersion& index : list_index_storage(*relation))

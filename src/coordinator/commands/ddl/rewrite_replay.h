@@ -7,19 +7,29 @@
 #include <vector>
 
 #include "coordinator/commands/ddl/rewrite_log.h"
+#include "coordinator/commands/ddl/unconverted_rows.h"
 
 namespace tessera {
 
 // The constraints that a table's rows violate, because an abandonment has lost the updates that
-// preceded them.
+// preceded them, and the size limits that their saved copies exceed.
 class Violations {
  public:
-  // Returns false unless `error` is the first violation of a NOT NULL or CHECK constraint.
+  // Returns false unless `error` is the first violation of a NOT NULL or CHECK constraint, or
+  // one of the first two of a size limit.
   bool add_violation(const SqlError& error);
   // Drops those NOT NULL constraints, and makes the checks NOT VALID.
   void relax_constraints(RelationDescriptor& table) const;
+  [[nodiscard]] SavedTypes get_saved_types() const {
+    return limit_error_count_ == 0 ? SavedTypes::kText : SavedTypes::kBuiltIn;
+  }
+  // False if the rows that a comparison finds cannot be saved even with their own types.
+  [[nodiscard]] bool allows_comparison() const { return limit_error_count_ < kMaxLimitErrorCount; }
 
  private:
+  static constexpr int kMaxLimitErrorCount = 2;
+
+  int limit_error_count_ = 0;
   std::set<std::string> column_names_;
   std::set<std::string> check_names_;
 };
@@ -27,11 +37,11 @@ class Violations {
 // Completes the rewrites of one table that an abandonment has lost on some shards.
 class RewriteReplay {
  public:
-  // `table` is the locked entry of the catalog. `records` are its rewrites, and outlive this
-  // object.
+  // `table` is the locked entry of the catalog. `records` are its rewrites. They and `violations`
+  // outlive this object.
   RewriteReplay(SessionContext& session, const RelationDescriptor& table,
-                std::span<const RewriteRecord> records)
-      : session_(session), table_(table), records_(records) {}
+                std::span<const RewriteRecord> records, const Violations& violations)
+      : session_(session), table_(table), records_(records), violations_(violations) {}
 
   // Makes get_table the definition after the rewrites that the catalog has lost, as far as the
   // catalog's other entries allow.
@@ -46,13 +56,14 @@ class RewriteReplay {
   // Converts those rows, and adds them to get_table, which must exist on all of its shards. Writes
   // no index entries. With `saves_failing_rows`, first calls save_unconverted_rows for the rows
   // whose conversion fails, and omits them.
-  Task<> copy_rows(const Violations& violations, bool saves_failing_rows);
+  Task<> copy_rows(bool saves_failing_rows);
   // The alternative if the conversions fail: calls save_unconverted_rows for them.
   Task<> save_earlier_rows();
   // Calls save_missing_rows for the sources that precede a lost repair. Call it after either of
   // those two functions.
   Task<> save_rows_of_lost_repair();
-  // Calls save_unconverted_rows for the last target of the rewrites that follow get_table, and drops their targets.
+  // Calls save_unconverted_rows for the last target of the rewrites that follow get_table, and
+  // drops their targets.
   Task<> save_later_rows();
 
  private:
@@ -91,6 +102,11 @@ class RewriteReplay {
   [[nodiscard]] bool has_unstable_key(const RelationDescriptor& relation) const;
   // Whether the primary key of a row is the same in the source and in the target of `record`.
   [[nodiscard]] bool keeps_primary_key(const RewriteRecord& record) const;
+  // Calls save_unconverted_rows with the types that `violations_` require.
+  Task<> save_rows(const RelationDescriptor& relation, std::span<const ShardId> shard_ids,
+                   std::span<const std::string> keys = {});
+  // Calls save_missing_rows for the source of `record`, unless `violations_` forbid it.
+  Task<> compare_source(const RewriteRecord& record, std::span<const ShardId> shard_ids);
   // Calls save_unconverted_rows for the rows that get_table has, and deletes them.
   Task<> set_rows_aside();
   // Returns the shards that have rows of the source once the earlier steps have run.
@@ -106,7 +122,7 @@ class RewriteReplay {
   Task<> copy_all_rows(const Step& step, RelationDescriptor target);
   // Copies the rows that belong to the shards which lack `target`.
   Task<> copy_by_shard(const Step& step, RelationDescriptor target);
-  Task<> run_step(const Step& step, const Violations& violations, bool saves_failing_rows);
+  Task<> run_step(const Step& step, bool saves_failing_rows);
   // Returns the indexes of the columns whose text no rewrite from `record` to get_table changes.
   [[nodiscard]] std::vector<uint32_t> list_preserved_columns(const RewriteRecord& record) const;
   // A redistribution omits rows by their primary keys, which a lost UPDATE can have changed. So
@@ -116,6 +132,7 @@ class RewriteReplay {
   SessionContext& session_;
   RelationDescriptor table_;
   std::span<const RewriteRecord> records_;
+  const Violations& violations_;
   // Both are oldest first.
   std::vector<Step> steps_;
   std::vector<LaterRelation> later_relations_;

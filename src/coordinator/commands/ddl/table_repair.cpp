@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "catalog/table_indexes.h"
@@ -146,7 +147,7 @@ Task<> detach_orphaned_sequences(SessionContext& session, const RelationDescript
 Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr table,
                                          RepairMethod method, const Violations& violations) {
   const std::vector<RewriteRecord> records = co_await list_table_rewrites(session, *table);
-  RewriteReplay replay(session, *table, records);
+  RewriteReplay replay(session, *table, records, violations);
   if (method.rows != RowRepair::kSave) co_await replay.adopt_later_definition();
   co_await replay.find_steps();
   for (const StoredRelation& relation : list_stored_relations(session.loop, replay.get_table())) {
@@ -165,7 +166,7 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
   }
   co_await (method.rows == RowRepair::kSave
                 ? replay.save_earlier_rows()
-                : replay.copy_rows(violations, method.rows == RowRepair::kReplayConvertibleRows));
+                : replay.copy_rows(method.rows == RowRepair::kReplayConvertibleRows));
   co_await replay.save_rows_of_lost_repair();
   co_await replay.save_later_rows();
   // remove_retired_relations drops the relations of the records that the catalog's shard has.
@@ -272,10 +273,20 @@ Task<> check_table(SessionContext& session, DescriptorPtr table, bool& is_consis
   is_consistent = !co_await needs_repair(session, *table);
 }
 
-// Returns false if it must be called again, as while a shard is unavailable. A full disk sets
-// `retry_time`, because each attempt fills it for all tables. Later attempts then rewrite nothing.
-Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table,
-                            std::optional<TimePoint>& retry_time) {
+// What one call of try_repair_table passes to the next.
+struct RepairProgress {
+  // A full disk sets it, because each attempt fills the disk for all tables. Later attempts then
+  // rewrite nothing.
+  std::optional<TimePoint> retry_time;
+  // The attempt that a lock timeout has interrupted. Two coordinators that started again with the
+  // first method could interrupt each other forever.
+  size_t method_index = 0;
+  Violations violations;
+};
+
+// Returns false if it must be called again, as while a shard is unavailable.
+Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, RepairProgress& progress) {
+  std::optional<TimePoint>& retry_time = progress.retry_time;
   if (retry_time > loop.event_loop.get_time()) co_return false;
   const auto run_transaction = [&](std::function<Task<>(SessionContext&)> work) {
     return try_in_new_session(loop, table->database_oid, std::move(work));
@@ -286,10 +297,12 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table,
     co_return false;
   }
   if (is_consistent) co_return true;
-  for (const RepairMethod method : kRepairMethods) {
+  for (size_t index = std::exchange(progress.method_index, 0); index < kRepairMethods.size();
+       ++index) {
+    const RepairMethod method = kRepairMethods[index];
+    Violations violations = std::exchange(progress.violations, {});
     if (retry_time && method.indexes != IndexRepair::kKeepRows) continue;
     const TimePoint start_time = loop.event_loop.get_time();
-    Violations violations;
     std::unique_ptr<SqlError> error;
     do {
       error = co_await run_transaction([&](SessionContext& session) {
@@ -302,7 +315,11 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table,
       co_return true;
     }
     // Normally, another coordinator is repairing it.
-    if (error->sqlstate == SqlState::kLockNotAvailable) break;
+    if (error->sqlstate == SqlState::kLockNotAvailable) {
+      progress.method_index = index;
+      progress.violations = std::move(violations);
+      break;
+    }
     spdlog::warn(R"(could not repair table "{}": {})", table->name, error->message);
     if (error->sqlstate == SqlState::kDiskFull) {
       const TimePoint now = loop.event_loop.get_time();
@@ -317,7 +334,7 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table,
 // Ends early if another abandonment starts another repair.
 Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
   std::set<uint32_t> finished_oids;
-  std::map<uint32_t, std::optional<TimePoint>> retry_times;
+  std::map<uint32_t, RepairProgress> progress_by_oid;
   for (bool is_finished = false; !is_finished;) {
     co_await loop.event_loop.sleep_for(kRepairRetryInterval);
     if (loop.cluster_view.get_map().abandonment_version != abandonment_version) co_return;
@@ -329,7 +346,7 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
     for (const DescriptorPtr& entry : entries) {
       if (!is_shared_relation(entry) || finished_oids.contains(entry->oid)) continue;
       if (co_await (entry->kind == RelationKind::kTable
-                        ? try_repair_table(loop, entry, retry_times[entry->oid])
+                        ? try_repair_table(loop, entry, progress_by_oid[entry->oid])
                         : try_repair_revocation_count(loop, get_oid_key(*entry), entry->oid))) {
         finished_oids.insert(entry->oid);
       } else {

@@ -74,7 +74,7 @@ Task<std::optional<std::vector<std::string>>> read_keys(SessionContext& session,
 
 Task<> save_unconverted_rows(SessionContext& session, const RelationDescriptor& table,
                              const RelationDescriptor& relation, std::span<const ShardId> shard_ids,
-                             std::span<const std::string> keys) {
+                             SavedTypes types, std::span<const std::string> keys) {
   if (shard_ids.empty()) co_return;
   RelationDescriptor saved{
       .schema = table.schema, .database_oid = table.database_oid, .owner_oid = table.owner_oid};
@@ -95,26 +95,34 @@ Task<> save_unconverted_rows(SessionContext& session, const RelationDescriptor& 
   }
   ColumnValues values;
   for (const ColumnDescriptor& column : relation.columns) {
-    values[saved.columns.size()] = format_name(column.name) + "::pg_catalog.text";
-    saved.columns.push_back(
-        {.name = column.name, .type = TypeId::kText, .is_dropped = column.is_dropped});
+    const bool keeps_type =
+        types == SavedTypes::kBuiltIn && !column.is_dropped && !is_defined_type(column.type.id);
+    values[saved.columns.size()] =
+        format_name(column.name) + (keeps_type ? "" : "::pg_catalog.text");
+    saved.columns.push_back({.name = column.name,
+                             .type = keeps_type ? column.type.id : TypeId::kText,
+                             .is_dropped = column.is_dropped});
   }
   assign_relation_id(session, saved);
   assign_single_shard(session, saved);
   const DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(saved));
   co_await create_on_shards(session, *stored);
+  // A replay has the settings of its rewrite, which can round floating-point values.
+  const SessionSettings initial_settings = session.settings;
+  session.settings.change_setting("extra_float_digits", "1", /*is_local=*/true);
   const RowCopyOptions options{.selected_keys = keys};
   for (const ShardId shard_id : shard_ids) {
     co_await session.transaction.run_plan(co_await plan_row_copy(
         session, select_relation_shard(source, shard_id), *stored, values, options));
   }
+  session.settings = initial_settings;
   spdlog::warn(R"(saving in table "{}" the rows that cannot be converted for table "{}")",
                stored->name, table.name);
 }
 
 Task<> save_missing_rows(SessionContext& session, const RelationDescriptor& table,
                          const RelationDescriptor& relation, std::span<const ShardId> shard_ids,
-                         std::span<const uint32_t> column_indexes) {
+                         SavedTypes types, std::span<const uint32_t> column_indexes) {
   if (shard_ids.empty()) co_return;
   std::optional<std::vector<std::string>> keys;
   try {
@@ -131,9 +139,9 @@ Task<> save_missing_rows(SessionContext& session, const RelationDescriptor& tabl
                  error.message);
   }
   if (!keys) {
-    co_await save_unconverted_rows(session, table, relation, shard_ids);
+    co_await save_unconverted_rows(session, table, relation, shard_ids, types);
   } else if (!keys->empty()) {
-    co_await save_unconverted_rows(session, table, relation, shard_ids, *keys);
+    co_await save_unconverted_rows(session, table, relation, shard_ids, types, *keys);
   }
 }
 
