@@ -129,3 +129,6 @@ and all of `simulation_test` except the tests of scale with 6. Three failed:
 | `Failover.DemotesASlowWorkerUntilItRecovers` | 4 of 41, and 5 of 41 on ba4bb2b7 | With a delay of 60 ms, the last slow transaction ends after 2.7 s, or in those seeds after 2.96 to 2.98 s. The test allows 2.9 s, and REP-4 promises 3 s. It is unchanged, so another commit can fail it |
 
 A second reader checked the new bound of `Scenario.IdBlocksIncreaseThroughRestores...` against the code: `find_grantable_block` skips the blocks of unavailable shards without a request, so the former bound was wrong.
+
+A second reader checked the two simulations that [the grace period of clock steps](bugs/clock-step-invalidates-current-slot.md) changed: both still fail without their protections, `ChangeStream.ReadDuringTheInvalidation...` with 56 of 60 seeds as before.
+`ChangeStream.PausedCoordinatorInvalidates...` had become vacuous, so it now uses a limit of 2 s instead of steps, and fails with 96 of 100 seeds without its fix and with none of 100 with it.

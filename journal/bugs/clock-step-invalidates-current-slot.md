@@ -10,4 +10,6 @@
 
 **Cost:** After a step, an invalidation is 30 s late. Two simulations let a step stand for a day's lag, and demanded the invalidation at the next check. They now demand it after those 30 s, and not before.
 
-**Tests:** `ChangeStream.SingleClockStepInvalidatesNoCurrentSlot`.
+**Limit:** A restart forgets a step, and only the largest recent step is omitted. In simulations, a current slot was still lost if all workers restarted at a step of 25 h (11 of 12 seeds), or after two such steps 1 s apart (4 of 12). Neither is a regression.
+
+**Tests:** `ChangeStream.SingleClockStepInvalidatesNoCurrentSlot` and `ChangeStream.RepeatedClockStepsKeepNoLaggingSlot`.

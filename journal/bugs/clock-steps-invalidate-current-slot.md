@@ -10,6 +10,6 @@
 
 **Cost:** After such steps, an invalidation can be about 30 s late.
 
-**Limit:** By reading, a single step of most wall clocks by more than the limit still counts as lag, as in 0.7.
+**Limit:** A single step of most wall clocks needed [another fix](clock-step-invalidates-current-slot.md).
 
 **Tests:** `ChangeStream.ClockStepsWithoutControllersInvalidateNoCurrentSlot`.

@@ -201,6 +201,17 @@ TEST_F(ChangeStream, SingleClockStepInvalidatesNoCurrentSlot) {
   EXPECT_EQ(cluster_.run_with_retries("SELECT wal_status FROM pg_replication_slots"), "reserved");
 }
 
+TEST_F(ChangeStream, RepeatedClockStepsKeepNoLaggingSlot) {
+  subscriber_.is_paused = true;
+  simulator_.run_for(1s);
+  // A step is always within its grace period, and their sum exceeds a day after 30 s.
+  for (int count = 0; count < 12; ++count) {
+    for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(5h);
+    simulator_.run_for(5s);
+  }
+  EXPECT_EQ(cluster_.run_with_retries("SELECT wal_status FROM pg_replication_slots"), "lost");
+}
+
 TEST_F(ChangeStream, ConfirmingTheNextLsnSkipsNoCommitOfTheNextNanosecond) {
   // Without time leases, a hybrid clock that is ahead of its wall clock advances in steps of 1.
   subscriber_.is_paused = true;
@@ -467,6 +478,13 @@ TEST_F(ChangeStream, SlotAdvancesForAClientThatConfirmsOnlyCommits) {
 }
 
 TEST_F(ChangeStream, PausedCoordinatorInvalidatesNoSlotThatHasAdvanced) {
+  // Clock steps cannot replace a short limit, because their grace period outlasts the pause.
+  subscriber_.is_paused = true;
+  run_statement("CREATE TABLE others (id int)");
+  Subscriber other_subscriber(cluster_, "others");
+  other_subscriber.max_slot_lag = "2s";
+  simulator_.run_task(client_.get_loop(), other_subscriber.start_subscription(client_));
+  simulator_.run_for(2s);
   const SimulatedProcess* streaming_process = nullptr;
   SimulatedProcess* notified_process = nullptr;
   bool is_paused = false;
@@ -484,14 +502,13 @@ TEST_F(ChangeStream, PausedCoordinatorInvalidatesNoSlotThatHasAdvanced) {
     }
   });
   ASSERT_TRUE(simulator_.run_until([&] { return is_paused; }));
-  // The slot's lag stays below the limit of a day.
-  for (int count = 0; count < 2; ++count) {
-    for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(13h);
-    simulator_.run_for(1500ms);
-  }
+  // Only the position from before the pause lags by more than the limit.
+  simulator_.run_for(3s);
   notified_process->resume_process();
   simulator_.run_for(3s);
-  EXPECT_EQ(cluster_.run_with_retries("SELECT wal_status FROM pg_replication_slots"), "reserved");
+  EXPECT_EQ(cluster_.run_with_retries(
+                "SELECT wal_status FROM pg_replication_slots WHERE slot_name = 'others'"),
+            "reserved");
   simulator_.crash_all_processes();
 }
 

@@ -118,6 +118,8 @@ Task<> Subscriber::start_subscription(SqlClient& client) {
       "BEGIN ISOLATION LEVEL REPEATABLE READ",
       fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput USE_SNAPSHOT", table_name_),
       "SELECT * FROM " + table_name_};
+  if (!max_slot_lag.empty())
+    commands.insert(commands.begin(), fmt::format("SET tessera.max_slot_lag = '{}'", max_slot_lag));
   co_await connection.run_commands(std::move(commands));
   schedule_connection();
 }

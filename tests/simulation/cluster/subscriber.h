@@ -34,6 +34,8 @@ class Subscriber {
   // While it is set, the subscriber reports keepalives as received, but confirms only commits.
   bool ignores_keepalives = false;
   std::vector<Timestamp> commit_timestamps;
+  // Unless it is empty, the value of tessera.max_slot_lag with which the slot is created.
+  std::string max_slot_lag;
 
  private:
   class Connection;
