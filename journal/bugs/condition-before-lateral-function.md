@@ -16,3 +16,5 @@ Other subqueries keep their plans, because PostgreSQL can turn most of them into
 Index lookups of such a subquery are no longer concurrent: 2,000 of them took 898 ms instead of 17 ms (one run).
 
 **Tests:** `test_condition_before_lateral_item_keeps_setting`, `test_condition_before_lateral_subquery_keeps_setting`, `test_condition_before_unmerged_subquery_follows_setting`.
+
+A later run added subqueries with only `ORDER BY` (`test_condition_before_sorted_subquery_follows_setting`).

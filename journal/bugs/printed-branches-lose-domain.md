@@ -12,3 +12,6 @@ A type change also gave 0A000 for a `CASE` of rows.
 **Cost:** None. An earlier backup has the casts, which cannot be told from a user's own.
 
 **Tests:** `test_printed_branches_keep_domain`.
+
+**Open, not attempted:** The binder gives an array of a domain beside one of its base type the base type, where PostgreSQL keeps the domain (`test_mixed_branches_lose_domain`). In a check whose column
+changes from the domain to the base type, the former casts had hidden that, so this case is a regression. The old bug was worse. A fix changes the overloads of stored views, and needs a migration.

@@ -58,7 +58,7 @@ bool is_evaluated_per_row(const BoundSource& source) {
   const BoundSelect& select = **subquery;
   return select.is_function_item || select.limit || select.offset || select.grouping ||
          select.is_distinct || !select.distinct_on.empty() || !select.windows.empty() ||
-         is_evaluated_per_row(select.source);
+         !select.order_by.empty() || is_evaluated_per_row(select.source);
 }
 
 bool is_join_key(const Expression& conjunct) {

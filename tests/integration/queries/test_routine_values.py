@@ -257,3 +257,8 @@ def test_ordered_cursor_keeps_setting_of_first_fetch(check_sql_case):
 def test_sorted_cursor_keeps_setting_of_first_fetch(check_sql_case):
     """ISO-5: below a sort, PostgreSQL too evaluates WHERE for all rows in the first FETCH."""
     check_sql_case()
+
+
+def test_condition_before_sorted_subquery_follows_setting(check_sql_case):
+    """SQL-1: a condition before a LATERAL subquery with ORDER BY has the settings of each FETCH."""
+    check_sql_case()

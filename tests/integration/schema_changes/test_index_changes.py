@@ -1,6 +1,6 @@
 """CREATE INDEX and DROP INDEX beside other transactions."""
 
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
 
 DROP_INDEX = "DROP INDEX CONCURRENTLY listing_codes"
 
@@ -81,4 +81,10 @@ def test_type_change_keeps_compared_types(check_sql_case):
 
 def test_printed_branches_keep_domain(check_sql_case):
     """DDL-6, BAK-2: a call on a CASE or COALESCE of a domain keeps its overload once printed."""
+    check_sql_case()
+
+
+@known_bug
+def test_mixed_branches_lose_domain(check_sql_case):
+    """SQL-1: an array of a domain stays one beside an array of its base type."""
     check_sql_case()
