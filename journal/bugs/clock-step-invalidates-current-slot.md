@@ -10,6 +10,6 @@
 
 **Cost:** After a step, an invalidation is 30 s late. Two simulations let a step stand for a day's lag, and demanded the invalidation at the next check. They now demand it after those 30 s, and not before.
 
-**Limit:** A restart forgets a step, and only the largest recent step is omitted. In simulations, a current slot was still lost if all workers restarted at a step of 25 h (11 of 12 seeds), or after two such steps 1 s apart (4 of 12). Neither is a regression.
+**Limit:** If all workers restart at a step of 25 h, the slot is lost (11 of 12 seeds), as before. They cannot tell that from 25 h of downtime. The first fix also omitted only the largest recent step; now it omits their sum.
 
-**Tests:** `ChangeStream.SingleClockStepInvalidatesNoCurrentSlot` and `ChangeStream.RepeatedClockStepsKeepNoLaggingSlot`.
+**Tests:** `ChangeStream.SingleClockStepInvalidatesNoCurrentSlot`, `ChangeStream.ConsecutiveClockStepsInvalidateNoCurrentSlot` and `ChangeStream.RepeatedClockStepsKeepNoLaggingSlot`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <optional>
 
 #include "common/ids.h"
@@ -22,13 +23,16 @@ class SlotLagClock {
     const Duration wall_offset = Duration(wall_time) - now.time_since_epoch();
     const Duration step = wall_offset - previous_wall_offset_.value_or(wall_offset);
     previous_wall_offset_ = wall_offset;
-    offsets_[sample_count_++ % offsets_.size()] = std::max<Timestamp>(
-        wall_time - std::min(wall_time, hybrid_time), std::max(step, Duration::zero()).count());
-    return wall_time - std::min(wall_time, std::ranges::max(offsets_));
+    const size_t index = sample_count_++ % kWindowSize;
+    offsets_[index] = wall_time - std::min(wall_time, hybrid_time);
+    steps_[index] = std::max(step, Duration::zero()).count();
+    const Timestamp step_sum = std::reduce(steps_.begin(), steps_.end());
+    return wall_time - std::min(wall_time, std::max(std::ranges::max(offsets_), step_sum));
   }
 
  private:
   std::array<Timestamp, kWindowSize> offsets_{};
+  std::array<Timestamp, kWindowSize> steps_{};
   size_t sample_count_ = 0;
   // The wall clock minus the monotonic one.
   std::optional<Duration> previous_wall_offset_;

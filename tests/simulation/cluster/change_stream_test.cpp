@@ -201,6 +201,19 @@ TEST_F(ChangeStream, SingleClockStepInvalidatesNoCurrentSlot) {
   EXPECT_EQ(cluster_.run_with_retries("SELECT wal_status FROM pg_replication_slots"), "reserved");
 }
 
+TEST_F(ChangeStream, ConsecutiveClockStepsInvalidateNoCurrentSlot) {
+  simulator_.run_for(5s);
+  // The client confirms nothing between the steps.
+  subscriber_.is_paused = true;
+  for (int count = 0; count < 2; ++count) {
+    for (auto& worker : cluster_.workers) worker.process.shift_wall_clock(25h);
+    simulator_.run_for(3s);
+  }
+  subscriber_.is_paused = false;
+  simulator_.run_for(60s);
+  EXPECT_EQ(cluster_.run_with_retries("SELECT wal_status FROM pg_replication_slots"), "reserved");
+}
+
 TEST_F(ChangeStream, RepeatedClockStepsKeepNoLaggingSlot) {
   subscriber_.is_paused = true;
   simulator_.run_for(1s);
