@@ -13,3 +13,6 @@
 **Limit:** If all workers restart at a step of 25 h, the slot is lost (11 of 12 seeds), as before. They cannot tell that from 25 h of downtime. The first fix also omitted only the largest recent step; now it omits their sum.
 
 **Tests:** `ChangeStream.SingleClockStepInvalidatesNoCurrentSlot`, `ChangeStream.ConsecutiveClockStepsInvalidateNoCurrentSlot` and `ChangeStream.RepeatedClockStepsKeepNoLaggingSlot`.
+
+**Open, a regression of 10691346:** Steps during an outage of the controllers count 30 s after their return, also if the client had confirmed commits after those steps (`test_steps_during_outage_count_as_lag_later`).
+It was found too late for an attempt. A fix must store the wall time of each confirmation. The old bug, a wrong order of commits, was worse.

@@ -1,11 +1,14 @@
 """What a slot needs of the shards and databases that it does not publish."""
 
+import time
 from contextlib import closing
 
 import psycopg
+import pytest
 
 from harness.concurrency import poll_until
 from harness.placements import find_key, read_placements
+from harness.preload import build_clock_fault_environment, set_clock_offsets
 from harness.promises import check_equal, check_promise, known_bug, require_timing
 from harness.session import Session
 from integration.logical_replication.consumer import SCHEMA, Consumer, fetch_slot_column
@@ -74,3 +77,32 @@ def test_slot_retains_versions_of_other_database(start_cluster):
         connection.execute("DELETE FROM documents")
         size = measure_vacuumed_size(connection)
     check_promise(size < loaded_size / 10, f"expected a tenth of {loaded_size} bytes; got {size}")
+
+
+@known_bug
+@pytest.mark.exclusive
+def test_steps_during_outage_count_as_lag_later(start_cluster, tmp_path):
+    """FEED-10: clock steps from before a client's last confirmation never count as its lag."""
+    names = ["worker-1", "worker-2", "worker-3"]
+    for name in names:
+        set_clock_offsets(tmp_path, name)
+    cluster = start_cluster(build_clock_fault_environment(tmp_path), workers=3, shards=3, threads=1)
+    cluster.session_type = Session
+    session = cluster.open_session()
+    session.run_query(SCHEMA)
+    consumer = Consumer(cluster, options="-c tessera.max_slot_lag=60s")
+    consumer.create_slot()
+    consumer.start_stream()
+    time.sleep(1)
+    cluster.kill_nodes(*cluster.list_nodes("controller"))
+    for step in range(1, 12):
+        for name in names:
+            set_clock_offsets(tmp_path, name, wall_offset=10 * min(step, 8) * 10**9)
+        session.run_query(f"INSERT INTO items VALUES ({1000 + step})")
+        consumer.read_transaction()
+        consumer.confirm_transactions()
+        time.sleep(1)
+    assert fetch_slot_column(session, "wal_status") == "reserved"
+    cluster.restart_nodes(*cluster.list_nodes("controller"))
+    check_promise(not poll_until(lambda: fetch_slot_column(session, "wal_status") == "lost", 40),
+                  "expected a valid slot 40 s after its last confirmation")
