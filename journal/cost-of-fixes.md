@@ -1,5 +1,52 @@
 # The cost of the correctness fixes
 
+## After 0.7
+
+Figures in this table are from development builds on a loaded machine, or from the simulation. Each file in [bugs](bugs) has the cost of its fix.
+
+| Fix | Speed | Availability and errors | Formats |
+|---|---|---|---|
+| [Confirmed writes](bugs/stopped-clocks-outdate-write.md) | A write that does not commit in the same request holds its locks for a round trip to a follower. A simulated transfer or checkout takes a fifth to a half longer | | |
+| [Confirmed definitions](bugs/stopped-clocks-extend-definition-lease.md) | A round trip to shard 0 before each statement of an ordinary role, and each one with a stored function, view or named type. Such a role's point reads kept about 50 to 75% of their rate | A pause of shard 0's primary delays all of those statements | |
+| [Settings before `LATERAL` items](bugs/condition-before-lateral-function.md) | Such a cursor joins one row at a time: 350 ms instead of 45 ms for 200,000 rows, and 898 ms instead of 17 ms for 2,000 index lookups | | |
+| [Dead primaries and lost tables](bugs/dead-primary-writes-to-lost-table.md) | The first commit after a stall of 2 s waits for a round trip | While another worker counts as dead, `admin abandon` takes 2.2 s longer | Heartbeats 7, and a field in replication responses |
+| [Saved rows of a repair](bugs/lost-key-update-hides-rows.md) | The repair of a redistribution reads the table once more, and the lagging sources twice | `NAME_unconverted` also has former versions of updated and deleted rows | |
+| [Clock steps in feeds](bugs/clock-step-inverts-feed.md) | | Commit times follow a step about two heartbeats later, and not while a primary or all controllers are unreachable | |
+| [Cursors beside `REINDEX`](bugs/reindex-fails-cursor.md) | Two more requests to each coordinator | The command waits for open cursors, the second time with the writers blocked | |
+| [Free space of a move's target](bugs/drain-fills-target.md) | | A copy that would just fit can get 53100 | |
+| [Uncommitted sequences](bugs/sequence-of-dead-coordinator-remains.md) | Two writes on shard 0 for each sequence that is used in the transaction that defines it | | A new kind of catalog row |
+| [Options of primary keys](bugs/primary-key-loses-index-options.md) | | | Backups 6, and a field in descriptors |
+
+24bb7f74 and 25df6753 were built by `make build`, and ran in turn, three times each, on a virtual AMD EPYC machine with 32 cores that ran nothing else.
+The ratios therefore include all fixes since 0.4. Those after 25df6753 were not measured. Every audit was exact.
+
+Each round began with `bench/run marketplace/main_job --buyers 200000 --seconds 15`. Rates are in thousands of transactions/s.
+[The manual](../docs/performance.md#current-figures) has the latencies of 25df6753, and the rates of PostgreSQL in its rounds.
+
+| Load | 24bb7f74 | Its p99, ms | PostgreSQL in its rounds | 25df6753 | Ratio of medians |
+|---|---|---|---|---|---|
+| Uniform, 512 clients | 159, 162, 148 | 13, 13, 14 | 65, 65, 64 | 141, 133, 137 | 0.86 |
+| Skewed, 48 clients | 55, 53, 52 | 3, 3, 3 | 47, 48, 48 | 46, 46, 45 | 0.87 |
+| Skewed procedures, 384 clients | 174, 188, 186 | 10, 8, 8 | 58, 56, 60 | 154, 155, 150 | 0.83 |
+| Skewed with speculative increments, 384 clients | 136, 153, 156 | 13, 10, 10 | 46, 44, 46 | 130, 176, 124 | 0.85 |
+
+Only the ranges of the last load overlap. On skewed keys and default tables, Tessera no longer exceeds PostgreSQL: the ratio is 0.98, and 1.10 for 24bb7f74.
+
+Each round then started another cluster as under "After 0.2". After a warm-up of 2 s, it ran `tessera bench run -j 6 --uniform -c 512 -T 8` four times, in the order of this table.
+The ordinary role had a password and grants on the tables and sequences. The loop read one row of `inventory` in each transaction. No transaction failed or had an unknown outcome.
+
+| Uniform mix | 24bb7f74 | Its p99, ms | 25df6753 | Its p99, ms | Ratio of medians |
+|---|---|---|---|---|---|
+| Alone | 153, 160, 156 | 14, 14, 15 | 152, 141, 139 | 15, 16, 15 | 0.91 |
+| As an ordinary role | 184, 173, 172 | 11, 12, 11 | 143, 138, 140 | 13, 13, 14 | 0.81 |
+| Beside a loop of `REPEATABLE READ` snapshots | 165, 195, 182 | 12, 10, 11 | 83, 91, 91 | 24, 22, 21 | 0.50 |
+| With a slot that nobody reads | 150, 135, 137 | 14, 15, 16 | 124, 118, 114 | 15, 15, 15 | 0.86 |
+
+The loop took 11,769, 11,742 and 10,763 snapshots on 24bb7f74, and 5,437, 5,573 and 5,232 on 25df6753, without an error.
+
+On 24bb7f74, the second and third runs were faster than the first in every round, so compare the commits within one load. By those ratios, an ordinary role loses
+about a tenth more than the superuser. No fix was measured by itself. All nodes were on one machine, so the new round trips cost more on a network.
+
 ## After 0.6
 
 Figures in this table are from development builds on a loaded machine.

@@ -37,7 +37,6 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). B47 [needs a feature](bugs/restarted-coordinator-needs-shard-0.md). Attempts failed at [B38](bugs/checkpoint-of-prepared-writes-blocks-loop.md), [B50](bugs/primary-with-hung-disk-never-refuses.md), [B52](bugs/row-lock-wait-prevents-failback.md), [B83](bugs/large-delete-is-reclaimed-late.md) and [a full disk beside a dead replica](bugs/full-disk-beside-dead-replica.md). B35, B41 and B51 did not recur, and were hardly rerun.
 - Guards: attempts at B33, [B55](bugs/delete-exhausts-full-disks.md), B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B64's revocation counts, which have no test.
 - [An outage prevents the end of the last slot](bugs/outage-prevents-slot-invalidation.md). It has had no attempt.
-- The published comparison with PostgreSQL predates the confirmed reads.
 - E45 (in part) and E47 of the [promises](promises.md) are open.
 - Tests: [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of B87 are skipped with sanitizers. The 118 exclusive tests last ran on 0714b008.
 

@@ -25,7 +25,7 @@ Point reads of an ordinary role, per second, with development builds in alternat
 | 256, beside a test suite | 6,609, 5,393, 5,579 | 5,169, 2,847, 4,866 |
 
 A pause of shard 0's primary now delays all of those statements. During one of 150 ms, the longest read of another shard took 154 to 178 ms instead of 6 to 10 ms.
-Each busy loop of each coordinator keeps one request on that primary, which has not been measured on a large cluster. The published figures for procedures predate this cost.
+Each busy loop of each coordinator keeps one request on that primary, which has not been measured on a large cluster. [Release builds](../cost-of-fixes.md#after-07) ran the mix as an ordinary role and as procedures.
 
 **Still open, not attempted:** The bootstrap superuser's [cached sequences](stopped-clocks-keep-sequence-range.md) are not confirmed, because each insert with a `serial` column would pay the round trip. Neither is a lease while the coordinator's map shows shard 0 without a majority.
 In both cases stopped clocks extend the lease, by at most 0.9 s after the coordinator resumes. The case `sequence` of the test below is an expected failure, and the second has no test.

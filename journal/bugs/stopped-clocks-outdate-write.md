@@ -9,7 +9,7 @@
 **Fix:** Only a write that commits in the same request skips the round.
 
 **Cost:** Each other write holds its locks for a round trip to a follower, without a sync. The round starts at the request's arrival, so other traffic can complete it during a lock wait.
-`hot_row_benchmark` simulates only round trips and syncs. Autocommit writes to one shard are unchanged there. Real processes were not measured.
+`hot_row_benchmark` simulates only round trips and syncs. Autocommit writes to one shard are unchanged there. Real processes were measured only [together with the other fixes](../cost-of-fixes.md#after-07).
 
 | Round trip | Checkout of one listing, 1 client | Transfer, 1 client | Checkouts/s, 32 clients | Transfers/s, 32 clients |
 |---|---|---|---|---|
