@@ -67,6 +67,16 @@ Those that guard against lost data or a wrong result now have a form in CI. The 
 A directed scenario is deterministic for one commit, but another commit is like another seed. So each of these ran with 40 other seeds.
 The first form of `LockProbe.AbortsTheBatchOfABlockedIndexBuild` failed for 7 of them, because it looked for a lock wait only once.
 
+On 18958ea7, a release build ran all 182, six at a time. 157 passed, 19 failed as expected, 3 with `intermittent_bug` passed, and one lacked a binary of 0.1.
+
+| Failure | Cause |
+|---|---|
+| `test_stalled_logins_delay_new_connections` | The test gave `select` a descriptor above 1,023. It uses `epoll` now |
+| `test_isolated_majority_inverts_commits[False]` | Not traced. The isolated coordinator needed shard 0, as in B47. It was cut off within a second of its start, while it still had a lock announcement to delete. 16 more runs passed, and so did 16 with 0.7 |
+
+`test_hot_worker_is_cooled` failed once in a parallel run on 0.7. The balancer needs seven overloaded samples in a row, so one stalled sample can exceed the test's 120 s. That is an inference:
+five later runs passed, four of them on a loaded machine, where the worker's utilization stayed above 0.5.
+
 ## Mutations that their tests no longer detected
 
 CI runs four mutations, so a change of timing or a second protection can hide the others unnoticed. A development build ran the 274 that edit no header:
@@ -132,3 +142,5 @@ A second reader checked the new bound of `Scenario.IdBlocksIncreaseThroughRestor
 
 A second reader checked the two simulations that [the grace period of clock steps](bugs/clock-step-invalidates-current-slot.md) changed: both still fail without their protections, `ChangeStream.ReadDuringTheInvalidation...` with 56 of 60 seeds as before.
 `ChangeStream.PausedCoordinatorInvalidates...` had become vacuous, so it now uses a limit of 2 s instead of steps, and fails with 96 of 100 seeds without its fix and with none of 100 with it.
+
+It also checked the replacement of `PausedCoordinatorInvalidatesNoSlotThatHasAdvanced`, which has the same pause and assertion with a real lag instead of clock steps.

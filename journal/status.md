@@ -12,6 +12,12 @@ the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bu
 
 B and W ids are those of the list of known bugs and promises at 0.4.
 
+- **Regressions against 0.7 that stay,** without an attempt, because the old bugs were worse:
+  - [Clock steps during an outage of the controllers](bugs/clock-step-invalidates-current-slot.md) can invalidate a slot later.
+  - [An array of a domain beside one of its base type](bugs/printed-branches-lose-domain.md) takes another overload after a type change.
+  - `varchar` to `citext`, or `char` to `text`, gives 0A000 under a unique index with a pattern operator class. It has no expected failure.
+- **The largest costs:** each write before a `COMMIT` waits for a follower, and each transaction of an ordinary role reads shard 0. [Neither is measured](cost-of-fixes.md) across machines.
+- **Without an independent tester:** 4490e939, 2bcb7516, 2e354c72, a02e4461 and 18958ea7. Rounded floats in saved rows, and two coordinators that interrupt each other's repair, have a fix but no test.
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
   - Random keys before a lost redistribution: [two attempts failed](bugs/random-keys-before-redistribution.md), the second with a chained manifest.
   - [A second abandonment during a repair](bugs/second-abandonment-during-repair.md): the missing rows are saved, not restored. Detecting a lost repair that did not rewrite its table is untried.
@@ -38,12 +44,17 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - Guards: attempts at B33, [B55](bugs/delete-exhausts-full-disks.md), B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B64's revocation counts, which have no test.
 - [An outage prevents the end of the last slot](bugs/outage-prevents-slot-invalidation.md). It has had no attempt.
 - E45 (in part) and E47 of the [promises](promises.md) are open.
-- Tests: [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of B87 are skipped with sanitizers. The 118 exclusive tests last ran on 0714b008.
+- Tests: [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of B87 are skipped with sanitizers. The exclusive tests last ran on 18958ea7, with one failure that is not traced.
+  The fault tests require a deadlock that their workload causes by chance, and one run at a load of over 100 had none. `Failover.DemotesASlowWorkerUntilItRecovers` exceeds its 2.9 s for a tenth of other seeds.
 
 Leads, from reading or seen once:
 
 - With links of 100 ms, 12 clients of one row wait up to 20 s, as in 0.6. After a partition, two moves took 30 s once with 0.6, and in none of 13 later runs.
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
+- An upsert keeps a stale generated value after its function was replaced, and `EXISTS` omits the calls of a window function's argument. PostgreSQL does neither.
+- After a change from `name` to `citext`, `~`, `LIKE` and `NULLIF` in a check select other rows than in PostgreSQL.
+- A move's target without table files keeps its partial copy if another program fills its disk (3 of 3 runs, no expected failure).
+- With `tessera.clock_snapshots`, a clock's step just before a partition may invert a feed.
 - Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
 - Streams with many DDL transactions seem slower than in 0.4.
 - `create_distributed_table` of a table with a definition of 7 MB took 23 s, against 3 s in 0.5.
@@ -140,7 +151,7 @@ feature, the changelog of 0.3 and the page of known issues.
   The binder keeps two rules for views of 0.2, an old interval cast, and its tolerance of definitions that do not bind.
 - `.ci/run` with an empty compiler cache probably exceeds 35 minutes. Its longest parts are clang-tidy, and `IndexBackfill` and `StagedRewriteFaults` with sanitizers.
 - Unity builds hide missing includes, which broke the release build twice.
-- About 110 tests are `exclusive`, including five large restores. The new schedule of CI has not run on 2 cores.
+- About 180 tests are `exclusive`, including five large restores. The new schedule of CI has not run on 2 cores.
 - locks.md, queries.md and sql.md are only partly rewritten around rules, and docs/console.png is outdated.
 
 ## Not started

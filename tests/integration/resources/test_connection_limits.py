@@ -189,7 +189,9 @@ def test_stalled_logins_delay_new_connections(cluster, session):
             client = stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port)))
             client.sendall(SSL_REQUEST)
         # The last client stands for a new one.
-        check_promise(select.select([client], [], [], 10)[0], "no response to SSLRequest in 10 s")
+        poller = stack.enter_context(select.epoll())
+        poller.register(client, select.EPOLLIN)
+        check_promise(poller.poll(10), "no response to SSLRequest in 10 s")
 
 
 def test_spilled_cursors_leave_descriptors(cluster, session):
