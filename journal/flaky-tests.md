@@ -143,4 +143,4 @@ A second reader checked the new bound of `Scenario.IdBlocksIncreaseThroughRestor
 A second reader checked the two simulations that [the grace period of clock steps](bugs/clock-step-invalidates-current-slot.md) changed: both still fail without their protections, `ChangeStream.ReadDuringTheInvalidation...` with 56 of 60 seeds as before.
 `ChangeStream.PausedCoordinatorInvalidates...` had become vacuous, so it now uses a limit of 2 s instead of steps, and fails with 96 of 100 seeds without its fix and with none of 100 with it.
 
-It also checked the replacement of `PausedCoordinatorInvalidatesNoSlotThatHasAdvanced`, which has the same pause and assertion with a real lag instead of clock steps.
+Another model run read that replacement, which has the same pause and assertion with a real lag instead of clock steps.

@@ -15,7 +15,7 @@ B and W ids are those of the list of known bugs and promises at 0.4.
 - **Regressions against 0.7 that stay,** without an attempt, because the old bugs were worse:
   - [Clock steps during an outage of the controllers](bugs/clock-step-invalidates-current-slot.md) can invalidate a slot later.
   - [An array of a domain beside one of its base type](bugs/printed-branches-lose-domain.md) takes another overload after a type change.
-  - `varchar` to `citext`, or `char` to `text`, gives 0A000 under a unique index with a pattern operator class. It has no expected failure.
+  - `varchar` to `citext`, or `char` to `text`, gives 0A000 under a unique index with a pattern operator class.
 - **The largest costs:** each write before a `COMMIT` waits for a follower, and each transaction of an ordinary role reads shard 0. [Neither is measured](cost-of-fixes.md) across machines.
 - **Without an independent tester:** 4490e939, 2bcb7516, 2e354c72, a02e4461 and 18958ea7. Rounded floats in saved rows, and two coordinators that interrupt each other's repair, have a fix but no test.
 - **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
@@ -53,7 +53,6 @@ Leads, from reading or seen once:
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
 - An upsert keeps a stale generated value after its function was replaced, and `EXISTS` omits the calls of a window function's argument. PostgreSQL does neither.
 - After a change from `name` to `citext`, `~`, `LIKE` and `NULLIF` in a check select other rows than in PostgreSQL.
-- A move's target without table files keeps its partial copy if another program fills its disk (3 of 3 runs, no expected failure).
 - With `tessera.clock_snapshots`, a clock's step just before a partition may invert a feed.
 - Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
 - Streams with many DDL transactions seem slower than in 0.4.

@@ -88,3 +88,9 @@ def test_printed_branches_keep_domain(check_sql_case):
 def test_mixed_branches_lose_domain(check_sql_case):
     """SQL-1: an array of a domain stays one beside an array of its base type."""
     check_sql_case()
+
+
+@known_bug
+def test_type_change_refuses_unique_pattern_index(check_sql_case):
+    """SQL-1: a unique index keeps comparing as text after its column has become citext."""
+    check_sql_case()
