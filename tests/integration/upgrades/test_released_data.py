@@ -17,6 +17,7 @@ from harness.session import Session
 from integration.logical_replication.consumer import Consumer, fetch_slot_column, format_lsn
 
 DIRECTORY = Path(__file__).parent / "released_data"
+DATA_ARCHIVES = sorted(DIRECTORY.glob("*.tar.xz"))
 ARCHIVED_PORT = 9700
 MAX_LEGACY_LSN = 1 << 61
 TESSERA_ONLY_LINE = re.compile(r"^.*\\g /dev/null$", re.MULTILINE)
@@ -58,8 +59,12 @@ def assert_roles(cluster, expected_outputs):
         assert connection.execute("SELECT count(*) FROM currencies").fetchone() == (2,)
 
 
+def parse_version(archive_path):
+    return tuple(map(int, archive_path.name.split(".")[:2]))
+
+
 def assert_contents(cluster, expected_outputs, archive_path):
-    version = tuple(map(int, archive_path.name.split(".")[:2]))
+    version = parse_version(archive_path)
     environment = cluster.get_environment()
     if version >= (0, 2):
         assert_roles(cluster, expected_outputs)
@@ -70,7 +75,7 @@ def assert_contents(cluster, expected_outputs, archive_path):
         assert run_script(ROUTINE_CHECKS, environment) == expected_outputs[ROUTINE_CHECKS]
 
 
-@pytest.mark.parametrize("path", sorted(DIRECTORY.glob("*.tar.xz")), ids=lambda path: path.name)
+@pytest.mark.parametrize("path", DATA_ARCHIVES, ids=lambda path: path.name)
 def test_released_data_directory_opens(create_cluster, expected_outputs, path):
     cluster = start_archived_cluster(create_cluster, path)
     # The second start reads what the first one has migrated.
@@ -89,9 +94,11 @@ def test_released_backup_restores(cluster, expected_outputs, path, tmp_path):
     assert_contents(cluster, expected_outputs, path)
 
 
-def test_released_slot_resumes(create_cluster):
+@pytest.mark.parametrize("path", [path for path in DATA_ARCHIVES if parse_version(path) >= (0, 4)],
+                         ids=lambda path: path.name)
+def test_released_slot_resumes(create_cluster, path):
     """The slot sends the transactions of streamed_writes.sql, and then a new one."""
-    cluster = start_archived_cluster(create_cluster, DIRECTORY / "0.4.tar.xz")
+    cluster = start_archived_cluster(create_cluster, path)
     with cluster.open_connection() as connection:
         connection.execute("DELETE FROM billing.refunds WHERE id = 2")
     consumer = Consumer(cluster)
