@@ -1,18 +1,20 @@
 # Each target installs the Debian 12 packages that it needs.
 
-BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler \
+BUILD_PACKAGES := ccache clang-19 cmake lld-19 ninja-build protobuf-compiler liburing-dev \
   libabsl-dev libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgmp-dev libgtest-dev \
   libjemalloc-dev libmpfr-dev libpg-query-dev libpq-dev libprotobuf-c-dev libprotobuf-dev \
   librapidcheck-dev libre2-dev librocksdb-dev libspdlog-dev libssl-dev libtomlplusplus-dev \
   libutf8proc-dev libxxhash-dev libzstd-dev nlohmann-json3-dev postgresql-server-dev-15 \
-  liblz4-dev prometheus-cpp-dev
-RUN_PACKAGES := etcd-server postgresql-client-15 tzdata
+  libicu-dev liblz4-dev libstemmer-dev postgresql-15 prometheus-cpp-dev libcurl4-openssl-dev
+RUN_PACKAGES := ca-certificates etcd-server locales-all postgresql-client-15 tzdata
 TEST_PACKAGES := chromium chromium-driver python3-selenium \
-  default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer postgresql-15 \
+  default-jdk-headless iproute2 libpostgresql-jdbc-java pgbouncer postgresql-15 prometheus \
   python3-asyncpg python3-django python3-psycopg python3-psycopg2 python3-pytest \
-  python3-pytest-xdist sqlsmith python3-sqlalchemy ruby-activerecord ruby-pg sysbench
+  python3-protobuf python3-pytest-xdist sqlsmith python3-sqlalchemy ruby-activerecord ruby-pg sysbench
 # Debian has only some of these packages, and its npm conflicts with other builds of Node.js.
 NODE_MODULES := tests/clients/node/node_modules
+# Debian has no small S3 server. Without micromamba, the tests of S3 are skipped.
+S3_SERVER := $(if $(shell command -v micromamba),build/seaweedfs/bin/weed)
 SANITIZER_PACKAGES := libclang-rt-19-dev llvm-19
 PROFILE_PACKAGES := $(SANITIZER_PACKAGES) postgresql-15 python3-psycopg
 LINT_PACKAGES := clang-format-19 clang-tidy-19 flake8 mypy python3-pytest shellcheck
@@ -49,7 +51,8 @@ CTEST = GTEST_BRIEF=1 ctest --parallel $(JOBS) --output-on-failure --no-tests=er
 ASAN_CTEST = TESSERA_SEED_COUNT=$(SANITIZER_SEED_COUNT) $(CTEST) --test-dir build/asan
 
 .PHONY: build build-dev build-tests build-asan build-tsan deb demo packages test test-asan test-tsan fuzz \
-  test-asan-units test-asan-simulations test-exclusive test-mutations lint format clean execution-profile
+  test-asan-units test-asan-simulations test-exclusive test-mutations lint format clean execution-profile \
+  record-formats
 .NOTPARALLEL:
 
 build:
@@ -102,7 +105,10 @@ $(NODE_MODULES): tests/clients/node/package-lock.json
 	@command -v npm >/dev/null || scripts/install-packages npm
 	cd $(@D) && npm ci --ignore-scripts --no-audit --no-fund
 
-test: build-tests $(NODE_MODULES)
+build/seaweedfs/bin/weed:
+	micromamba create --quiet --yes --prefix $(CURDIR)/build/seaweedfs --channel conda-forge seaweedfs
+
+test: build-tests $(NODE_MODULES) $(S3_SERVER)
 	@scripts/install-packages $(TEST_PACKAGES)
 	$(CTEST) --test-dir build/release
 	/usr/bin/python3 -m pytest --numprocesses=$(CLUSTER_JOBS) --dist=loadgroup -m 'not exclusive' \
@@ -112,6 +118,11 @@ test: build-tests $(NODE_MODULES)
 test-exclusive: build
 	@scripts/install-packages $(TEST_PACKAGES)
 	/usr/bin/python3 -m pytest -m exclusive
+
+# Makes the formats of this tree those that later changes must stay compatible with.
+record-formats:
+	@scripts/install-packages protobuf-compiler python3-protobuf
+	/usr/bin/python3 tests/integration/upgrades/format_inventory.py
 
 test-asan: test-asan-units test-asan-simulations
 

@@ -5,6 +5,7 @@ install(PROGRAMS scripts/start-nodes TYPE BIN RENAME tessera-start-nodes)
 install(FILES packaging/tessera@.service DESTINATION lib/systemd/system)
 install(FILES packaging/controller.toml packaging/coordinator.toml packaging/worker.toml
         DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
+install(DIRECTORY packaging/monitoring DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
 install(DIRECTORY docs TYPE DOC)
 
@@ -15,7 +16,7 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Sharded SQL database that speaks PostgreS
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, tzdata")
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, postgresql-client-15")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, ca-certificates, tzdata")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, locales-all, postgresql-client-15")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
 include(CPack)

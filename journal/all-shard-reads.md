@@ -38,6 +38,25 @@ figures are the CPU milliseconds of workers and coordinators for one statement. 
 
 After a restart and many updates, with a cold row cache, the range took 2.5 to 5.6 ms, against 17 to 47 ms before.
 
+## Work for each loop
+
+The lookup still cost 200 ns for each shard. The coordinator grouped 2,048 shards by their primaries, and each worker loop built a target for each of
+its shards, and read the clock twice for it.
+
+| Option | Result |
+|---|---|
+| A request names a hash of the loop's shards and epochs | Not built. It saves 12 bytes for each shard, but a mismatch needs a second protocol. |
+| The coordinator copies each loop's lists from a cache, and the worker compares them as a whole | Built. The protocol is unchanged. |
+| A worker creates a shard's target at its first use | Built, for requests that name all primaries of the loop. |
+| `SERIALIZABLE` records a search of the key directory as one range on all shards | Built. A transaction that then writes still validates on every shard. |
+
+With `-O2` builds, 4 worker loops and 32 clients on a loaded machine, a lookup of one row took 113 µs of CPU time on the coordinator and 331 µs on
+the workers before, and 30 to 52 and 67 to 149 µs after. PostgreSQL took 30 µs. Under `SERIALIZABLE`, ten rows took 490 µs instead of 7,260
+(release build). The two sides changed independently, so each figure is the gain of its own change.
+
+Combining the rows of up to 16 shards into one batch of the scan was tried for short ranges, and removed. Two alternating runs gave 336 and 356 µs on the
+workers, against 366 and 354. The time is in the cache misses of each row's page.
+
 ## Waits
 
 In sysbench's `oltp_read_write`, a range then took 11 ms and a point read 1.5 ms. The snapshot round waited for every prepared

@@ -1,5 +1,7 @@
 # Backups through SQL
 
+The [archive](archive.md) has replaced this design.
+
 A backup must be one snapshot of all shards, and must restore into a cluster of another size.
 
 | Option | Why not, or why |

@@ -26,7 +26,7 @@ shard and relation reaches the last level directly. Here that file would have 90
 save two thirds of the flushes, or 7%.
 
 Such files do pay once a shard receives many megabytes. They need sorted runs on the primary's disk, with the uniqueness check in their merge,
-a transfer that is durable on a majority before the vote, and a source for replicas that replay the entry later. That remains open.
+a transfer that is durable on a majority before the vote, and a source for replicas that replay the entry later. [ingestion](ingestion.md) continues from here.
 
 ## Changes
 

@@ -142,3 +142,28 @@ One run with 23 workers (4 cores, 2 event loops, `--memory-mib 384`), 10 coordin
 
 Every statement of the load writes to all workers, so the slowest machine set its pace. Its level 0 had 30 files, and
 only one compaction ran, because the one from level 0 holds the whole base level.
+
+## Index size, and the distance to the target
+
+`cold_storage_benchmark DIRECTORY 256 3000000 2048`, with the block cache cut to 4 MiB, which is its ratio to the data at ten times the memory. Four
+variants ran at once on four cores, at a load average of 220. Evictions are periodic, so a slower run also reads more. Only the sizes are exact.
+
+| Variant | Index and filter, bytes per row | Read: µs, read calls, bytes read | Decision |
+|---|---|---|---|
+| A restart point for each index entry | 2.12 + 1.29 | 75, 4.9, 6,147 | |
+| One for 16 entries, and filters rounded to the allocator's sizes | 0.73 + 1.29 | 58, 4.0, 5,083 | The restart interval is adopted. The rounding changed no size |
+| The same without index compression, and with the partitions of level 0 pinned | 0.71 + 1.29 | 76, 4.5, 5,987 | No gain |
+| Restart intervals of 8 in index and data blocks, without index compression | Not finished | 86, 4.7, 6,645 | No gain |
+
+Indexes and filters shrink by 41%, from 3.5% to 2.1% of the table files. With the default budget, the block cache is 0.9% of ten times the machine's memory, so
+about half of them still come from the page cache. With a cache that holds them, a read took 45 µs, 2.4 calls and 3,087 bytes, where one block per old order needs about 3,600.
+
+The uniform mix on 10 million orders, with 4 workers of 256 MiB and all but the newest 5% of their files evicted each second, took 557 and 625 µs per transaction on that
+loaded machine. Of the workers' samples, RocksDB on the loops had 20%, their read calls 7%, and compactions 7%. No function of RocksDB had over 2.4%. So even
+free storage would give less than 1.6 times the rate, and **no tuning of it reaches 2.5 times PostgreSQL**, which was not run again.
+
+| Not built | Reason |
+|---|---|
+| A second filter entry for a key's first column, so that a buyer's scan skips levels | RocksDB 7 has made the filter builder private |
+| Resuming a refused seek on a stackful coroutine | An estimated 6% of the CPU time |
+| Moving memory from the row cache to the block cache | The hot rows would lose what the filters gain, and a miss that hits the page cache costs a few microseconds |

@@ -52,3 +52,26 @@ between loops, but the clients of a dead coordinator reconnect anyway. So a coor
 that get new connections only while a peer's pid file is unlocked, and a connection goes to the usable
 loop with the fewest. The kernel releases that lock as it closes the peer's sockets; the cluster map would
 report the failure only after the clients have reconnected.
+
+## Delays at light load
+
+The target of 2.5 cores at 10,000 transactions/s **is still missed**. Commit a7e037bc has the variants below, and 68c30450 removes them.
+
+Four workers with two loops and two coordinators with three ran 6,000 uniform transactions/s, built with `-O2`. They shared four cores with the generator and with
+compilers, which already forms batches, so an idle machine could gain more. Each row is one run of 2 s, and its latency says little.
+
+| Variant | µs per transaction | Of those, log threads | Context switches | p50, ms |
+|---|---|---|---|---|
+| None, first and last | 496, 512 | 89, 97 | 10.6, 10.4 | 1.9, 3.2 |
+| The third replica gets its entries every 10 ms | 482 | 77 | 9.9 | 2.3 |
+| Primaries flush at multiples of 1 ms | 524 | 78 | 9.8 | 2.9 |
+| And sync 0.1 ms later, together with their peers' entries | 534 | 80 | 9.8 | 2.9 |
+| And the late third replica | 476 | 76 | 11.5 | 2.2 |
+| At multiples of 2 ms, syncing 0.15 ms later | 470 | 66 | 10.3 | 2.1 |
+| Loops ignore wakeups, and poll every 0.5 ms | 414 | 74 | 11.3 | 4.5 |
+
+I had expected a quarter from pacing. But a loop appends about one entry per millisecond at this load, so only a delay of several would form batches. The profile is flat:
+context switches have 17% of the samples, and the user code costs about three times as much as at the peak, presumably through cold caches.
+
+**Fewer loops are the one large gain without a delay.** At 5,000 transactions/s, one loop per process cost 418, 389 and 403 µs, alternating with 526, 513 and 538. Part of that comes from
+fewer links, which loops that merely share a thread would keep. Shards and sessions cannot move between loops, so neither form was built.

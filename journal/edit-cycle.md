@@ -68,5 +68,8 @@ directory. It is now compiled from standard input in `/`.
 As a check of the margin, 14 pytest processes ran on 4 cores beside the compilers, nine times as dense as in CI.
 Three of about 2,000 tests failed: two lost a starved worker, and one missed a window of 0.7 s.
 
+That margin was too small. Four consecutive runs beside the background jobs each [failed a test](flaky-tests.md), and in the last one
+a node lacked CPU time. `make test` now runs alone, and the other targets run in parallel after it.
+
 Distributing the fault tests singly failed that check: with all seven at once, two workloads made no progress within
 30 s before any fault. They still run one at a time, which is now the lower bound for the time of pytest.

@@ -334,8 +334,8 @@ A separate model run that had written none of the system, at load averages of 40
 
 | Source | Promise | Checked by |
 |---|---|---|
-| The brief | P1 to P3 and P5 to P7, F1, F3, the isolation levels and the error classes | The suite's recorder, as before |
-| The brief | P4, without the duration of its pauses | `--moves` |
+| The requirements | P1 to P3 and P5 to P7, F1, F3, the isolation levels and the error classes | The suite's recorder, as before |
+| The requirements | P4, without the duration of its pauses | `--moves` |
 | guarantees.md, failures.md | Progress during single faults, a majority after clean stops, an exit despite a hung disk, and the failback | The runner, with the new faults `interrupt` and `restart_without_one` |
 | transactions.md, indexes.md | A read or write that skips shards misses no row. Grouped statements behave as if they ran in order | The side recorder |
 | locks.md | A holder that has lost a table, row or advisory lock commits nothing. `NOWAIT`, `SKIP LOCKED` and `pg_try_` exclude as well | The side recorder |
@@ -404,7 +404,7 @@ No limit of the suite was changed. The last section has the runs after the fixes
    one of its 8 primaries after 39 s. Without bulk updates (94106), a single shard stayed away in each of the three cases that were read; which lock kept it
    was not determined. Writes continue meanwhile. failures.md now states the limit.
 2. **READ COMMITTED gives 40001 "could not serialize access due to concurrent update"** when a shard changes its primary during a statement, which the
-   brief excludes. It hit five two-row updates and one `FOR UPDATE SKIP LOCKED`, all on tables without key changes. By the source, the cause is that
+   requirements exclude. It hit five two-row updates and one `FOR UPDATE SKIP LOCKED`, all on tables without key changes. By the source, the cause is that
    `ShardState` keeps one timestamp of the last key change for all tables, and the side workload reinserts keys in another table. A timestamp for each relation
    would confine the error to such tables. sql.md now states the actual condition.
 3. **Restoring the placement after random moves exceeded the suite's 120 s** beside bulk updates and DDL. Moves kept completing in both logs that were

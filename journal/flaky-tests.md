@@ -144,3 +144,16 @@ A second reader checked the two simulations that [the grace period of clock step
 `ChangeStream.PausedCoordinatorInvalidates...` had become vacuous, so it now uses a limit of 2 s instead of steps, and fails with 96 of 100 seeds without its fix and with none of 100 with it.
 
 Another model run read that replacement, which has the same pause and assertion with a real lag instead of clock steps.
+
+## The suite under overload
+
+The whole suite ran twice with 12 pytest processes at load averages of 70 to 290 on 32 cores, and the tests of recovery, failovers,
+commits and moves twice more. The tests that CI runs were also searched for sleeps, clocks, memory sizes and short timeouts.
+
+| Finding | Cause | Change |
+|---|---|---|
+| Three tests exceeded 240 s, and a fault workload made no progress in 30 s | Overload. Each passed in the other run, in at most 63 s | None |
+| Waiters ordered by sleeps of 50 ms, a response that raced 400 handshakes, and a pg-boss handler that could complete its job's retry | Found by reading | Lock waits, the order of epoll events, and one job per handler |
+
+A wrong guess: that false suspicions cause many 40001 errors under load. Among 241 clusters of the tests of SQL, clients and hot rows,
+only those with injected faults had a suspicion.

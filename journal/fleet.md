@@ -294,3 +294,45 @@ Neither recurred on eight cores, which does not rule them out on a fleet.
 - **K50.** Three starts of 40 workers with TLS, each followed at once by `tessera bench load`, had no suspicion and no error.
 - **K52.** Three runs of the skewed mix at 2,000 transactions/s, right after a load of 100,000 listings, had maximum latencies of 10, 42 and 14 ms and no retry.
   A closed loop of 300 clients reached 2.2 to 2.4 s, and was no faster in its eighth second than in its first two. That fits a queue on the hottest rows, not new tables.
+
+## What grows with the cluster
+
+`message_count_benchmark` counts requests and syncs in the simulation, with 2,048 shards and one client. Each figure includes the background traffic of its duration.
+
+| Per | Count | 4 workers | 40 | 300 | Why it grows |
+|---|---|---|---|---|---|
+| Idle second | Requests | 57 | 626 | 3,217 | 10 lease heartbeats per worker |
+| Second after a request | Requests | 401 | 4,902 | 34,799 | 116 per worker |
+| | Syncs, before equal ceilings | 15 | 222 | 1,708 | |
+| | Syncs | 4 | 40 | 315 | One per worker |
+| Transfer | Requests of the coordinator | 5.5 | 6 | 6 | |
+| | Appends | 4 | 7.3 | 9.4 | Deferred outcomes share no message |
+| | Syncs | 4.3 | 8.5 | 10.8 | The same; the limit is 12 |
+| DDL statement | Requests of the coordinator | 45 | 189 | 1,229 | It changes every shard |
+| | Syncs | 14 | 169 | 427 | The same |
+| Move | Map deltas | 30 | 210 | 1,510 | Five versions reach every node |
+
+`bench/run marketplace/cluster_size` measures real processes. One run on four shared cores, before equal ceilings, at 300 transactions/s:
+
+| Workers | Idle cores | CPU ms per transaction | Per move | Per DDL statement |
+|---|---|---|---|---|
+| 4 | 0.12 | 1.7 | 122 | 50 |
+| 40 | 0.23 | 4.8 | 414 | 161 |
+
+Three causes are removed:
+
+- **Handshakes after idleness.** Workers closed their probe connections after 10 s without a request, to avoid keepalives that those connections no longer have.
+- **The probe rate** of a worker now follows its utilization, from 40 to 320 per second. It receives as many probes as it sends, so 40 find it about as soon as three peers did.
+- **Ceilings.** Each peer asked for its own clock plus 2 s, and each slightly higher value cost a sync and notices to four witnesses. They now round to seconds.
+
+With 120 workers on four cores, the first two changed the first 6 s at 300 transactions/s from a p50 of 991 ms to 3.2 ms, and `ALTER TABLE` from 1.7 and 5.6 s to 0.2 and 0.4 s.
+Those are single runs, and the later one had a higher scheduling priority. The cluster idled on 0.6 cores in both, which extrapolates to 1.4 for 300 workers.
+
+**300 workers did not start on four cores,** in one attempt before these changes and two after them. TLS handshakes took over half of the CPU time. This machine's OpenSSL configuration prefers P-384
+for the key exchange, for which OpenSSL 3.0 has only generic arithmetic, and that dominated the handshakes' profile. Tessera follows the system's policy, so I did not override it.
+
+Not changed:
+
+- Longer or on-demand leases would save most of a lightly loaded worker's 66 lease requests per second, but lengthen a failover or each request.
+- Every node copies and scans the whole map for each delta, about 0.2 ms each. A move takes 0.2 s at every size.
+- A worker sends up to 80 notices per second to its witnesses, which are most of the other requests of a transfer on 300 workers.

@@ -156,7 +156,7 @@ The skewed mix ran at 0.82 times PostgreSQL on default tables, and at 0.79 as pr
 | Where does a successor wait for receipts? | Before its response, or before it reads the provisional version | Before it reads, so that a refused vote does not abort it. |
 
 A default interactive checkout now holds its lock for 14 hops: the first 12 above, the receipt, and the release. That replaces 16 hops and a sync.
-Receipts sent directly to the row's worker would save one more; I have not built that.
+Receipts now go [directly to the row's worker](#receipts-between-shards-and-hot-locks), which saves one more.
 
 `hot_row_benchmark 128`, in commits/s at round trips of 0.2, 1 and 3 ms. Each column shows one change by itself. The calls are limited by the 128 clients.
 
@@ -175,3 +175,62 @@ Development builds on 4 shared cores of a loaded machine, with 64 clients and 20
 
 A rerun at first hung every real connection: the abort released the channel's mark before the rewind. The simulated client has its own loop, and
 the first integration test used psycopg's pipeline and passed without a rerun. It now asserts that the counter of reruns has grown.
+
+## Receipts between shards, and hot locks
+
+The skewed mix ran at 1.1 times PostgreSQL on default tables, and the target is 1.5. **That ratio was not measured again**, because no idle machine was available.
+
+| Where receipts go | Hops | Assessment |
+|---|---|---|
+| To the coordinator, which releases the rows | 14 | Before. Nine messages for three loops |
+| **To the shards with updated rows** | 13, or 12 on one loop | Four messages for a checkout. The successor still waits before it reads, so a refused vote does not abort it |
+| To the successor's coordinator, which withholds the answer | 12 | Not built. The other participants must know that coordinator before the commit, and the successor has read the version before all checks have passed |
+
+Only shards with an updated row get receipts, so that an order's shard needs no connections from other workers. A lost or misrouted receipt
+costs the successor a wait for the outcome.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Receipts between shards | `hot_row_benchmark 128` on default tables: one listing's commits/s at 0.2, 1 and 3 ms | 571, 208, 78 | 613, 233, 89 |
+| The first waiter asks the holder's coordinator for receipts | Its wait, if the row was free when the holder locked it | A log sync and two more hops | The receipts |
+| A hot lock's holder bypasses the batches of the loop and of the shared link, and its loops poll | Not measured by itself | | |
+
+The second change does not raise the saturated rate, since every holder there has waiters. It shortens the queue below that rate.
+
+Real processes: two workers and a coordinator with one loop each, built with `-O2`, on four cores that they shared with the clients and with compilers.
+Six clients bought one listing, in eight alternating runs of 1.5 s. The spread exceeds the difference.
+
+| Commits/s | 0a6fdaca | All three changes |
+|---|---|---|
+| Alone | 1,123 to 1,804; median 1,387 | 1,131 to 2,025; median 1,536 |
+| Beside 5,000 uniform transactions/s | 327 to 996; median 499 | 331 to 1,013; median 740 |
+
+`mix_cpu` ran the default nodes with one loop each on those cores, three times for 4 s, alternating. With so few cores no loop polls, and the cores limit the mix.
+
+| Thousand transactions/s | 0a6fdaca | All three changes |
+|---|---|---|
+| Uniform, 256 clients | 20.7, 22.5, 19.8 | 24.1, 22.4, 23.0 |
+| Skewed, 48 clients | 13.2, 11.4, 13.2 | 14.1, 12.9, 15.0 |
+| Transfers, 32 clients | 3.4, 4.2, 4.0 | 4.7, 4.0, 4.7 |
+
+The uniform mix uses none of the changes, so its difference shows the noise and the effect of unrelated commits.
+
+- **Why polling is back.** It once gained 2%, when nearly all loops polled anyway. They now sleep below 50% utilization, and the coordinators of the skewed mix are
+  estimated to be near that. It is tied to `Lock::is_hot`, 16 waits without the lock becoming free, so that occasional contention at light load wakes no cores.
+- **Not built: running a holder's coroutine first.** Its message still waits for the current iteration and for the reads of the next. I estimate the gain at a few µs per hop.
+- **A gap in the tests.** The tables of the random fault workloads had `speculative_increments`, with which no receipt is sent. `KeepEveryPromiseWithReceipts` removes the option. 48 seeds passed.
+
+## Client counts
+
+Forty-eight clients did not saturate the hot locks: with a p99 of 4 ms, the rate was limited by the clients' round trips. Both servers were
+swept on 3de40299, three times for 6 s on 16 cores.
+
+| Clients | Tessera, thousands/s | Its p99, ms | Clients | PostgreSQL, thousands/s | Its p99, ms |
+|---|---|---|---|---|---|
+| 48 | 45, 48, 51 | 3 to 4 | 32 | 40, 41, 42 | 2 to 3 |
+| 96 | 82, 82, 93 | 4 to 6 | 48 | 49, 48, 48 | 4 |
+| 144 | 88, 88, 103 | 12 to 14 | 64 | 45, 42, 46 | 9 to 10 |
+| 208 | 77, 98, 100 | 55 to 94 | 96 | 42, 41, 44 | 15 to 23 |
+
+`main_job` now gives Tessera 128 clients and PostgreSQL its best count, 48. More clients gained neither server anything within the latency limit
+with uniform keys or procedures.

@@ -53,6 +53,12 @@ Point statements allocate as often as before in `executor_benchmark`. Its times 
 `planner_benchmark` varied twofold between three alternating runs of each version, with overlapping
 ranges, so a change of a few percent would not have shown.
 
+## Lookups for most of a table
+
+A lookup join changes to a hash join only after its lookups have cost as much as the whole table. Joining 30,000 customers with their 300,000 orders
+thus made 8 requests for 497,000 orders, and took 487 ms, against 175 ms for a forced hash join (`-O2`, single runs on a loaded machine). The planner now
+chooses the hash join at once if at least 16,384 left rows are expected, and their lookups would cost more than the table. That takes one request for 300,000 orders.
+
 ## Mistakes
 
 - 60,000 generated statements gave no mismatch with PostgreSQL, but their tables have under 20 rows and

@@ -3,7 +3,7 @@
 K1 to K60 are the bugs and observations that the project's records had at release 0.2, and X1 to X39 the exceptions and
 contradictions in its promises (`journal/promises.md` at 24bb7f74). [bugs/](bugs) has one entry for each bug that was reproduced. "Open" without
 an attempt means that nobody has tried a fix yet. `test_postgres_differences.py` has expected failures for K17, K38, K39 and K45.
-The testers' leads on [storage](leads-storage.md) and on [SQL](leads-sql.md) have their own tables.
+The leads of independent test runs on [storage](leads-storage.md) and on [SQL](leads-sql.md) have their own tables.
 
 ## Bugs of release 0.2
 

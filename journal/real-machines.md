@@ -66,3 +66,39 @@ of a coordinator, and two of all four workers with etcd.
 
 The mix's 64 clients ran only 570 of the offered 1,500 transactions/s. The outages and the index builds, which block writers,
 are the likely causes; the run did not separate them.
+
+## Time leases, early release, direct log writes and ingested files
+
+**The question:** do these four keep P1 to P7 when machines lose power, and when each has its own clocks and a real link?
+
+One machine cannot answer it. The recorded histories there kill processes, which keeps the page cache, and the power-loss shim sees neither
+the kernel's ordering of direct writes nor the renames and links of an ingestion. All of its processes also share one monotonic clock, whose
+rate the time leases assume to be bounded between machines.
+
+The smallest cluster for that has seven machines: four workers, so that shards can move, two coordinators, and one for the clients.
+
+Both runs used the release build of 2d3f1a52 without TLS, with 256 shards, 2 cores per server, and etcd on three of the workers. A history
+recorder with list appends, guarded increments and mutex rows ran beside the skewed mix, continuous shard moves, and a loop of
+`INSERT ... SELECT` of 400,000 rows into new tables. The machines were held for ten minutes.
+
+| | First run | Second run |
+|---|---|---|
+| Mix | Procedures, 1,500 tps offered, 150 s | Interactive, 800 tps offered, 170 s |
+| Round trip | About 1 ms | 3 to 5 ms |
+| Power losses | One worker, one coordinator, all workers, all servers | One worker 7 times, all workers 3 times |
+| Other faults | 3 clock steps of up to 1 h, 3 partitions, 1 pause | 7 clock steps, 3 pauses |
+| Moves | 226 | 300 |
+| Recorded commits and checked values | 14,085 and 47,610; no violation | 9,975 and 29,408; no violation |
+| Acknowledged orders | 86,958, all stored | 52,591, all stored |
+| Audits | 13 exact, 1 without a result | 17 exact |
+| Loads | 14 whole, 5 aborted and empty | 29 whole, 6 aborted and empty |
+
+`tessera check` passed after each. Since their last restart, the coordinators had taken 88% of their snapshots from time leases, and no node
+had seen a violation of the clock rate.
+
+What this does not show:
+
+- The simulated power loss drops buffered writes, but keeps direct ones and the memory under `/dev/shm`. A missing sync after a direct log
+  write would therefore pass. The restart proof was tested against a disk that had lost data, which is harder than a reboot.
+- The checks of delays were off, because the recorder did not know the faults' times. After a coordinator's power loss, its clients waited for their 10 s timeout.
+- The nodes' logs were lost with the power, so a crash that a later restart covered would have gone unseen. No counter shows that files were ingested.

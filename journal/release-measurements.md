@@ -216,3 +216,19 @@ copy: 5.60 5.78 5.82 s (0.6+4.6+0.6+6.5 us/row)
 512 clients beside 1000 waiters: 174491 tps, p99 11.8 ms, 0 retries; the row had 334 commits/s and 999 waiters
 512 clients beside 1000 incrementing clients: 59048 tps, p99 65.0 ms, 0 retries; the row had 25310 commits/s and 0 waiters
 ```
+
+## The builds 86f400c8 and 6055dac4
+
+[Performance](../docs/performance.md) has the figures and commands. They come from two machines of the same kind.
+
+- **86f400c8:** the virtual CPUs waited 672 s for the host in 1,178 s, so its absolute rates and latencies are unreliable. Its ratios for TPC-C and sysbench
+  were not repeated on a quiet host, and those for TPC-C and `oltp_write_only` are well below release 0.3's 1.1 and 1.6. A regression is not excluded.
+- The day at 40,000 tps reported no failed check, but a timeout of 400 s ended it during the restore's checksums.
+- The archive's cost is unknown: pairs of 3 s without and with it gave 21,364 and 31,748, 41,897 and 27,019, and 43,826 and 40,818 tps.
+- **6055dac4:** the virtual CPUs waited 10 s in the 896 s of `main_job`. Release 0.3 ran under the same scripts, with its own load generator.
+- The uniform run of 120 s was meant to include compactions, but `store_compacted_bytes_total` stayed below 1 MB on each worker.
+  Its intervals of 10 s had 165, 155, 190, 189, 181, 193, 183, 178, 184, 191, 210 and 195 thousand tps.
+- A killed coordinator gave a p99 of 465 ms at 81,507 tps, against 51 ms at 63,432 on release 0.3. The offered rate follows each cluster's peak, so the remaining
+  coordinator may only be saturated. The host withheld 22 and 6 s during these runs. They were not repeated at equal rates.
+- A rejoin gave 34 ms on both builds. In the run of 86f400c8 with 1,278 ms, latency was already rising before the event.
+- docs/latency.svg showed f42cea2 and was removed. bench/results/latency still has that build's timelines.

@@ -112,3 +112,12 @@ the coordinator, between a request that locks and one that writes.
 | Compute without a lock | Every concurrent update of the row would repeat the statement |
 | Always lock weakly, and release that lock to wait for the strong one | A statement that waits for its first row holds the other rows of its batch, which gives new deadlocks |
 | Predict the mode, and correct it in the second request | Chosen. A wrong prediction can still cause a needless wait for a `KEY SHARE` holder, or a 40P01 that involves another row of the batch or a spilled lock |
+
+## ctid
+
+`ctid` was first the row's key alone. Programs rely on an update changing it: after waiting for a concurrent update, PostgreSQL's
+`DELETE ... WHERE ctid IN (SELECT ctid ... WHERE is_expired LIMIT n)` skips the row. With a stable address, it deleted a row that was no
+longer expired, and two sessions could claim one job. All 18 combinations of six such statements and three kinds of keys differed.
+
+Expressions cannot read a row's version, and an uncommitted row has none, so the address now ends with a hash of the row's values. The
+ordinary recheck then rejects the changed row. The price is that `ctid` reads every column.

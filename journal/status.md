@@ -1,53 +1,56 @@
 # Open work
 
-[Known issues](../docs/known-issues.md) lists the open bugs, and [performance](../docs/performance.md) has the figures.
+[Known issues](../docs/known-issues.md) lists the open bugs, and [performance](../docs/performance.md) has the figures. This page says what has been tried, and what has not.
 
-## The features after 0.4
+## Lost data and wrong results
 
-04f9b676 has unreleased features, such as partitioning, row security, archives, subscriptions and rolling upgrades. They failed CI, and a564a10a restores
-the tree of 0.4 above them. Revert a564a10a to bring them back. Its fixes for bugs of 0.4 are ported or replaced, except two that were not examined: a row of a failed
-`CREATE INDEX CONCURRENTLY` that cannot be updated, and 57P03 for libpq clients with several hosts.
+| Bug | Attempts | Untried |
+|---|---|---|
+| [Random keys before a lost redistribution](bugs/random-keys-before-redistribution.md) | Two failed, the second with a chained manifest | |
+| [A second abandonment during a repair](bugs/second-abandonment-during-repair.md) | The missing rows are saved, not restored | Detecting a lost repair that did not rewrite its table |
+| [A lost update of primary keys](bugs/lost-key-update-hides-rows.md) before a lost redistribution | Omitted rows are saved, but others are repeated | A row identity that survives such an update |
+| Stopped clocks and [the bootstrap superuser's sequences](bugs/stopped-clocks-keep-sequence-range.md), an outage of shard 0, or a snapshot whose coordinator and worker [both stop](bugs/stopped-clock-breaks-snapshot-order.md) | [Reads, writes](confirmation-rounds.md) and [other cached definitions](bugs/stopped-clocks-extend-definition-lease.md) are confirmed | |
+| [A clock's step just before a partition](bugs/clock-step-inverts-feed.md) inverts a feed | Limiting the rise failed | Following only the median clock at once |
+| [Restarts during a partition](bugs/restarts-in-partition-invert-feed.md) invert a feed | Continuing from the recovered clock failed | Storing the leading clock |
+| [A cursor's settings](bugs/cursor-keeps-time-zone.md) below a sort or in a join key | One for each failed | |
+| [The calls of a `FOR UPDATE` query follow the lock](bugs/call-follows-row-lock.md) | One corrected most cases, but repeated the writes of existing programs | |
+| [An array of a domain beside one of its base type](bugs/printed-branches-lose-domain.md) takes another overload, and so can [an unquoted body of 0.5](bugs/view-of-0-5-calls-both-overloads.md) | None | |
+| The collation of a set-returning SQL function's column | Refusing it would break ordinary statements | The body's collations at binding time |
+| An old snapshot's `tableoid` in a default partition | The same | The partitions of the snapshot |
 
-## Correctness
+[No fix exists](undetectable-faults.md) for block images without witnesses, abandoned workers that keep running, and a paused holder of an advisory lock. The same holds for what
+[no replay can compute](retired-relations.md), an [older copy](bugs/older-copy-before-redistribution.md) of a redistributed table, the overloads of a backup of 0.4, and an LSN plus 1 of a commit of 0.4.
+The repair after an abandonment had lost data in each of the eight independent runs that tested it.
 
-B and W ids are those of the list of known bugs and promises at 0.4.
+## Errors and waits
 
-- **Regressions against 0.7 that stay,** without an attempt, because the old bugs were worse:
-  - [Clock steps during an outage of the controllers](bugs/clock-step-invalidates-current-slot.md) can invalidate a slot later.
-  - [An array of a domain beside one of its base type](bugs/printed-branches-lose-domain.md) takes another overload after a type change.
-  - `varchar` to `citext`, or `char` to `text`, gives 0A000 under a unique index with a pattern operator class.
-- **The largest costs:** each write before a `COMMIT` waits for a follower, and each transaction of an ordinary role reads shard 0. [Neither is measured](cost-of-fixes.md) across machines.
-- **Without an independent tester:** 4490e939, 2bcb7516, 2e354c72, a02e4461 and 18958ea7. Rounded floats in saved rows, and two coordinators that interrupt each other's repair, have a fix but no test.
-- **Fixes left to try** for lost data and wrong results of the [known issues](../docs/known-issues.md):
-  - Random keys before a lost redistribution: [two attempts failed](bugs/random-keys-before-redistribution.md), the second with a chained manifest.
-  - [A second abandonment during a repair](bugs/second-abandonment-during-repair.md): the missing rows are saved, not restored. Detecting a lost repair that did not rewrite its table is untried.
-  - [A lost update of primary keys](bugs/lost-key-update-hides-rows.md) before a lost redistribution: omitted rows are saved, but others are repeated. A row identity that survives such an update is untried.
-  - Stopped clocks: [reads and writes are confirmed](confirmation-rounds.md), and so are [cached definitions](bugs/stopped-clocks-extend-definition-lease.md), except [the bootstrap superuser's sequences](bugs/stopped-clocks-keep-sequence-range.md) and during an outage of shard 0. Not confirmed is a snapshot whose coordinator and worker [both stop during its rounds](bugs/stopped-clock-breaks-snapshot-order.md).
-  - A clock's step just before a partition: [limiting the rise failed](bugs/clock-step-inverts-feed.md). Following only the median clock at once is untried.
-  - Restarts during a partition, with unequal wall clocks: [continuing from the recovered clock failed](bugs/restarts-in-partition-invert-feed.md). Storing the leading clock is untried.
-  - A cursor's settings below a sort or in a join key, which PostgreSQL keeps only in some plans: [attempts](bugs/cursor-keeps-time-zone.md) at both failed. The remaining volatile calls, and an unquoted body of 0.5 that [calls two overloads](bugs/view-of-0-5-calls-both-overloads.md).
-  - The calls of a `FOR UPDATE` query follow the lock. [An attempt](bugs/call-follows-row-lock.md) corrected most cases, but repeats the writes of existing programs.
-  - [No fix exists](undetectable-faults.md) for B2, B3 and a paused holder of an advisory lock, nor for what [no replay can compute](retired-relations.md), an [older copy](bugs/older-copy-before-redistribution.md), B21, a backup of 0.4's overloads, or an LSN plus 1 of a commit of 0.4.
-- **A change of roles in doubt blocks unrelated statements.** [Other DDL no longer does](bugs/ddl-in-doubt-blocks-lookups.md). An attempt without announcements failed. A catalog row for each role is untried.
+- Attempts failed at:
+  - [55006 for DDL in routines, two open `CREATE INDEX` statements, and `NOWAIT` beside a commit in doubt](bugs/open-needless-errors-and-waits.md)
+  - [a needless 23503](bugs/check-of-deleted-row-fails.md), [`FOR` over a failing row](bugs/loop-fails-for-unread-row.md) and [a subquery beside `FOR UPDATE`](bugs/locking-sort-refuses-subquery.md)
+  - [checkpoints of prepared writes](bugs/checkpoint-of-prepared-writes-blocks-loop.md), [two hung disks](bugs/primary-with-hung-disk-never-refuses.md) and [a full disk beside a dead replica](bugs/full-disk-beside-dead-replica.md)
+  - a large `DELETE` [on full disks](bugs/delete-exhausts-full-disks.md), and [its reclamation](bugs/large-delete-is-reclaimed-late.md)
+  - stalled logins, and the memory of long `COPY` lines and of thousands of scans
+- Fixed in part: [a cursor's changed operand](bugs/cursor-fails-for-operand-of-union.md), [a cursor beside `REINDEX`](bugs/reindex-fails-cursor.md),
+  [writes to a table that is newer than the snapshot](bugs/insert-refuses-newer-table.md), and [a violating update that waits](bugs/violating-update-waits-for-lock.md).
+- A change of roles in doubt [blocks unrelated statements](bugs/ddl-in-doubt-blocks-lookups.md). A catalog row for each role is untried.
+- Without an attempt: [the last slot during an outage](bugs/outage-prevents-slot-invalidation.md), [clock steps that invalidate a slot later](bugs/clock-step-invalidates-current-slot.md),
+  type changes under a unique pattern index, `populate_record` in a stored expression, `SELECT INTO` over a failing join, and the leak of revocation counts.
+- These need a feature: [a restarted coordinator without shard 0](bugs/restarted-coordinator-needs-shard-0.md), and the revocation of certificates.
+- The 40001 and 40P01 of early release and hidden speculation [stay by decision](early-release-stays.md).
 - **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.
-- The repair after an abandonment had lost data in each of the eight independent runs that tested it.
-- A locking statement can start again after its function has written, because the undo now covers those writes (B67). The architecture page of 0.4 excluded that (FN-5).
-- Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
-- The generators of nested statements and events have run about 1,350 and 7,200 seeds. The simulation's model has no triggers or functions.
-- Transactions and locks ([the runs and reasons](bugs/open-needless-errors-and-waits.md)):
-  - Not reproduced: B28, B42, B43, B71, B78 and B81. An attempt at 55006 for `RENAME COLUMN` and `ALTER DOMAIN` in routines failed.
-  - Fixed in part: [B65](bugs/cursor-fails-for-operand-of-union.md), except for `ANY` and some subqueries, and [B69](bugs/reindex-fails-cursor.md), except for a cursor that starts just before the commit.
-  - Also in part: [B72](bugs/insert-refuses-newer-table.md) for a plain `INSERT`, and [B73](bugs/violating-update-waits-for-lock.md) for constants. Attempts at B45 and at B79's two DDL statements failed.
-- Queries: an attempt at [the needless 23503](bugs/check-of-deleted-row-fails.md) failed. Not attempted: `populate_record` in a stored expression, `SELECT INTO` over a failing join, and the rest of W13's refusals.
-  The fixes for [`FOR` over a failing row](bugs/loop-fails-for-unread-row.md) and a [subquery beside `FOR UPDATE`](bugs/locking-sort-refuses-subquery.md) caused regressions, and are undone.
-- Replicas: W8, W9 and B70 [stay by decision](early-release-stays.md). B47 [needs a feature](bugs/restarted-coordinator-needs-shard-0.md). Attempts failed at [B38](bugs/checkpoint-of-prepared-writes-blocks-loop.md), [B50](bugs/primary-with-hung-disk-never-refuses.md), [B52](bugs/row-lock-wait-prevents-failback.md), [B83](bugs/large-delete-is-reclaimed-late.md) and [a full disk beside a dead replica](bugs/full-disk-beside-dead-replica.md). B35, B41 and B51 did not recur, and were hardly rerun.
-- Guards: attempts at B33, [B55](bugs/delete-exhausts-full-disks.md), B60 and B62 failed, and B34 has only a limit. B32 needs a feature. B39 and B46 did not reproduce. Not attempted: B64's revocation counts, which have no test.
-- [An outage prevents the end of the last slot](bugs/outage-prevents-slot-invalidation.md). It has had no attempt.
-- E45 (in part) and E47 of the [promises](promises.md) are open.
-- Tests: [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of B87 are skipped with sanitizers. The exclusive tests last ran on 18958ea7, with one failure that is not traced.
-  The fault tests require a deadlock that their workload causes by chance, and one run at a load of over 100 had none. `Failover.DemotesASlowWorkerUntilItRecovers` exceeds its 2.9 s for a tenth of other seeds.
+- **The largest costs of correctness:** each write before a `COMMIT` waits for a follower, and each transaction of an ordinary role reads shard 0. [Neither is measured](cost-of-fixes.md) across machines.
 
-Leads, from reading or seen once:
+## Tests
+
+- The simulation's model has no triggers or functions.
+- Rounded floats in rows that a repair saves, and two coordinators that interrupt each other's repair, have a fix but no test.
+- Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
+- [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of large inputs are skipped with sanitizers.
+- The fault tests require a deadlock that their workload causes by chance, and one run at a load of over 100 had none.
+  `Failover.DemotesASlowWorkerUntilItRecovers` exceeds its 2.9 s for a tenth of other seeds.
+- The largest measured data is 36 GB, so the sizing for 9 TB is a calculation.
+
+## Leads, from reading or seen once
 
 - With links of 100 ms, 12 clients of one row wait up to 20 s, as in 0.6. After a partition, two moves took 30 s once with 0.6, and in none of 13 later runs.
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
@@ -62,87 +65,87 @@ Leads, from reading or seen once:
 
 ## Snapshots
 
-Built: [time leases](time-intervals.md) with one time server, and the [resolved timestamp](change-stream.md). Snapshots use rounds by default,
-because time leases depend on the clocks' rates.
-
+- Snapshots use rounds by default, because [time leases](time-intervals.md) depend on the clocks' rates.
 - The mix keeps far less than the target of 95% beside a reader. The reader's wait could overlap its first read.
-- One slow worker or unavailable shard returns the whole cluster to rounds, which matters on a large fleet.
+- One unavailable shard returns the whole cluster to rounds, which matters on a large fleet.
 - Rounds left the mix a quarter of its rate [on 102 workers](fleet-time.md). Not measured: 300 workers, and the cost of a REPEATABLE READ lookup beside a READ COMMITTED one.
 - Not started: follower reads, and a tree of workers for the resolved timestamp.
 
 ## Throughput
 
-Built: [hot rows on default tables](hot-rows.md), [point plans and huge pages](short-statements.md), and [flat log entries](log-path.md).
-
-- Not built: point plans on workers, flat requests, asynchronous log writes, outcomes within the next entry and dense relation records.
-  The profile gives each a few percent at most. A worker's allocations per transaction rose from 124 to 140, for an unknown reason.
-- Light load is unchanged. Untried: a minimum interval between syncs, and loops that share a thread.
+- The uniform mix costs 79 to 86 µs against the target of 70, after [batched replies](client-replies.md). Point plans on workers, flat requests and merged
+  log entries are not built, because one replica gained only 6%. Untried: a post-link optimizer, batched replies for TLS clients, and sending a routine's statements together.
+- With thousands of clients, a stall of over 4 s, or one error of an interactive speculation, can [collapse the hot rows](production-fleet.md).
+- Flushes and compactions avoid the cores of busy loops. That is not measured with a backlog of compactions, or with cold data.
+- Core binding has no switch, and only a bound loop itself can release its core.
+- Light load is unchanged. Paced syncs and a late third replica [gained at most 7%](cores-follow-load.md). One loop per process gains 23%, but
+  shards and sessions cannot move between loops.
 - Increments in modifying CTEs, in triggers, after a routine's `COMMIT` and after `tessera_next_xact_id` do not speculate.
-  An aborted predecessor gives 40001 instead of a rerun. Forwarded receipts would save one of 14 hops.
-- Not measured: each change by itself on an idle machine, one listing on real processes, long runs, the p99 during a failover, TPC-C and sysbench.
-  Nobody has tested page retention with bursts near the memory budget.
+  An aborted predecessor gives 40001 instead of a rerun. A revalidation can get 40P01 beside a local unique index.
+- Not measured: most changes by themselves on an idle machine, one listing on real processes, and long runs.
+  Page retention is untested with bursts near the memory budget.
 
 ## Size
 
-Built: [cheaper loads and backfills](bulk-costs.md), and [reclamation by scans](space-reclamation.md). Their targets are missed.
-
-- Sorted files are not ingested, which a physical restore needs too. Unique and global indexes are backfilled under row locks.
+- Loads take 4.7 times PostgreSQL's CPU time, and each replica builds its own files. `CREATE INDEX CONCURRENTLY` takes 10 to 15 times.
+  Entries of GIN and non-unique global indexes are written twice. A rollback scans the whole key range of its insertions.
+- A refill copies 80 to 119 MB/s on four shared cores, and starts a shard again after a restart.
 - Reclaiming 7.5 million rows took 504 CPU seconds and 180 s on a loaded machine, against the manual's two minutes.
-- Not measured: the mix's p99 beside deferred compactions. Not tested: a full disk with direct log writes.
-- Not started: repair and catch-up, cold data, and row expiry.
+- Expiry deletes about 5,000 rows per second and table with a development build. Slow triggers can occupy a coordinator's four passes.
+- A restart or copy forgets the disk reserve for purges. A change stream can end with 53200 under memory pressure, and then resumes without loss.
+- Not measured: the mix's p99 beside loads, refills and expiry. The sizing table has the old rates.
+- Cold data misses its target. Storage is only a third of the workers' CPU time there, so [tuning it](cold-reads.md) cannot close the gap.
 
 ## Failures
 
-Built: [restart proofs and local outages](local-outages.md), [id ranges](id-ranges.md), [automatic balancing](automatic-balancing.md) and
-the [detection of slow workers](failure-detection.md).
-
+- The formats are recorded, so a later change needs a gate. No release before 0.9 can take part in a rolling upgrade, so CI upgrades between two version ranges of one build.
 - A coordinator that restarts while shard 0 is down cannot use tables, and cached views, types and sequences expire. The catalog needs copies on other shards.
-- The pause targets hold only in the simulation. Real runs on a loaded machine showed no gain, and longer pauses before b04866ed.
-  The losses of etcd's leader and of a zone are not improved. The slower catch-up on busy hosts has no test.
+- Most pause targets hold only in the simulation. The loss of etcd's leader with a worker takes 1.5 to 2.2 s, and a silent zone with an election of etcd
+  probably over 2 s. After two workers have been paused, detecting the next pause takes 1.2 s.
+- A killed coordinator gave a p99 of 465 ms, against 51 ms in 0.3, in [single runs at unequal rates](release-measurements.md). It may be a regression.
+- A move aborts the transactions that cannot migrate after 30 s, and a stopping worker after 10 s. A multi-shard statement can get 40001 at a cutover.
 - Balancing counts requests instead of CPU time. Disk balancing has only a unit test.
-- A rolling restart under procedures gave 15 unknown outcomes, probably from the restarts of coordinators.
-- Not started: rolling upgrades, moves that abort nothing, and the operator's metrics and settings.
+- The `n_tup_*` counters are NULL, `ALTER SYSTEM` covers no node flags, and the dashboard has not been opened in Grafana.
 
 ## Routines
 
-Built: [procedures](stored-procedures.md), [functions and aggregates](user-functions.md), [triggers](triggers.md), and [user types](user-types.md).
-
-- Not started: operators, casts, `WHERE CURRENT OF`, built-in trigger functions, and execution on workers. Functions and triggers have no simulation test.
+- Not started: operators, casts, `WHERE CURRENT OF`, most built-in trigger functions, and execution on workers. Functions and triggers have no simulation test.
 - 0A000: a function that is not inlined in a check, an index, `ON CONFLICT DO UPDATE` or `LIMIT`, and overloads such as `round(float8, int)`.
-- With development builds: a PL/pgSQL call takes 8 times PostgreSQL's time, and an audit trigger 5 to 10 times, with a round trip per row.
+- With development builds: an audit trigger takes 5 to 10 times PostgreSQL's time, with a round trip per row.
   Cascades beside an `AFTER` row trigger take 100 times if the children are not colocated. A filter on a set function reads the whole set.
 
 ## Feed
 
-Built: the [change stream](change-stream.md), publications, durable slots and `pgoutput`.
-
-- Not started: subscriptions, slots that divide the shards, temporary slots, row filters, column lists, subsets of `publish`, `pg_lsn`,
-  the slot functions that Debezium needs, and the lag in metrics and the console.
-- A stream cost the mix 6 to 30% more CPU time at 8,000 transactions/s. It is not measured at 100,000.
+- Not started: slots that divide the shards, and the lag in the console. Subsets of `publish` stay 0A000, because net effects cannot give them correctly.
+- One loop reads a stream, and it fell behind on 40 workers. One loop also applies a subscription.
+- Subscriptions have no simulation test. `binary`, `streaming` and `two_phase` give 0A000, any failure restarts the unfinished copies, and a coordinator that cannot
+  reach the publisher keeps its subscriptions. Only PostgreSQL 15 and Tessera have been publishers, and Debezium has not been run.
 - A lagging slot [holds the horizon of all databases](bugs/unpublished-shard-pauses-stream.md).
 - Untested: an abandonment that loses a streamed commit.
 
 ## Production
 
-Built: the [production day](production-day.md) on one machine, so far only run at a small size.
-
-- It lacks the archive, the rolling upgrade and a list of hosts. Its load has gaps between segments.
-- Not started: the counts at 300 workers, and separate machines.
+- **The day does not hold 250,000 transactions/s.** Without events, 40 workers reach 232,000 to 249,000 at a p99 of 229 to 403 ms. `ADD COLUMN` then stalls the mix for 21 s, the rate
+  does not recover, and the archive and the feed fall behind. None of these three has an expected failure.
+- The peak on 100 workers is 750,000, at 69% of linear scaling. No old build ran on those machines.
+- The archive lags 6.7 s in a rolling upgrade, probably because a stopping coordinator does not give it up.
+- The day's benchmark has not run on data larger than memory, or with `--hosts` on real machines. Its load has gaps between segments.
+- 300 real workers did not start on four cores, so their idle cost of 1.4 cores is extrapolated from 120. Each move sends five map versions to every node.
+- The simulated power loss keeps direct writes, so a missing sync of the log would have passed.
+- Citus and bench/BASELINE were not measured again, and no published run is known to include compactions. `make demo` and the package have not run on a fresh machine.
 
 ## Queries
 
-Built: [ordered reads](ordered-reads.md), and `bench/run sql/application_queries` with 46 reads.
-
-- On a loaded machine, pages took 3 to 7 times PostgreSQL's latency, and 11 to 18 times with a filter, an offset, 5,000 rows or `SERIALIZABLE`.
-  Nothing was measured with a release build or at 10 million rows.
+- CPU time against PostgreSQL, in single runs on a loaded machine: an index lookup 4 times, an insert of 100 rows 5.5, a pipeline of inserts 2.6, and
+  a queue with ten jobs per statement 6.8. Nothing was measured at 10 million rows.
+- TPC-C ran at 0.74 times PostgreSQL and `oltp_write_only` at 0.95 on a noisy host, against 1.1 and 1.6 for 0.3. They may be regressions.
+- Undistributed tables are on different shards, so their joins run on the coordinator. The cost model's choice of lookup joins is unchanged.
 - Slower than 0.3: reading a whole ordered cursor, long `DISTINCT` pages, and an ordered scan without matches. The coordinator
   reads pages instead of merging streams. An update of an indexed column in a million rows took 37 s against 21 s, with a development build.
-- Not started: requests per loop, global indexes, job queues and the exchange between workers.
+- A `SERIALIZABLE` writer validates every shard after a read of all shards. No test covers the 1 s timeout on another consumer's lock attempt.
+- Not started: covering global indexes, reference tables on several shards, multi-row inserts, DDL per loop, and the exchange between workers.
 
 ## Structure
-
-Built: the coordinator's directories, the [development preset](edit-cycle.md), the [catalog by OID](oid-catalog.md), tests and benchmarks by
-feature, the changelog of 0.3 and the page of known issues.
 
 - The include cycles remain, and the build does not enforce the order within the coordinator, the participant or the executor.
   `SessionContext` is partly split, and `ShardParticipant` is not. The four wide headers are unchanged.
@@ -151,8 +154,24 @@ feature, the changelog of 0.3 and the page of known issues.
 - `.ci/run` with an empty compiler cache probably exceeds 35 minutes. Its longest parts are clang-tidy, and `IndexBackfill` and `StagedRewriteFaults` with sanitizers.
 - Unity builds hide missing includes, which broke the release build twice.
 - About 180 tests are `exclusive`, including five large restores. The new schedule of CI has not run on 2 cores.
-- locks.md, queries.md and sql.md are only partly rewritten around rules, and docs/console.png is outdated.
 
-## Not started
+## Recovery
 
-Recovery and Applications. pgledger and message-db install, and pgmq needs `pg_monitor` and column privileges.
+- A standby needs the source's shard count, ends at a gap, replays through one connection, and has no metric or simulation test. Following an S3 archive is untested.
+- No object exceeds 2 GiB, so there are no multipart uploads.
+- All blocks pass through one process, so throughput does not add up over workers: 40 of them saved 37 to 83 MB/s to S3. `backup --base` reads every row.
+- `--to-time` is exact only to the precision of cluster time.
+- The archive has no simulation test, and its S3 tests are skipped without micromamba. Untested: a gap from low disk space, sequences without
+  time leases, and steps of the coordinators' clocks.
+
+## Applications
+
+- Not started: `CREATE COLLATION`, indexes in linguistic order, and Medusa in the client tests.
+- `ATTACH` and `DETACH` copy rows, and attaching refuses older snapshots of the parent. A table lock covers all partitions, a partition's own index serves no query on
+  the parent, and creating 980 partitions takes 19 s. Expression keys give 0A000. Partitions and `MERGE` have no simulation test, and were hardly timed beside PostgreSQL.
+- [28 of the 30 programs install](applications.md), but only 12 were run. Kill Bill needs event triggers, and Liberapay operators and casts.
+- Selective GIN searches on 2,048 shards take 7 to 40 times PostgreSQL's CPU time, and inserts 6 to 8 times. A point read under a policy costs
+  up to half as much again. Materialized views and exclusion constraints were not timed.
+- Listeners are disconnected when shard 0 fails over. Shard 0 votes in every notifying commit.
+- `GRANT EXECUTE` accepts any signature of a built-in function, and records nothing.
+- An update that changes no value keeps the row's `ctid`.

@@ -31,3 +31,14 @@ Development build, 11 nodes and 32 clients on 4 cores of a loaded machine, alter
 
 The ratios of 0.95 to 1.46 are within this machine's noise. The clients were local, so a round trip cost little. The statements of
 a body are still sent to the shards one at a time, and without speculative increments.
+
+## The cost of a call
+
+A profile of the procedures mix had 5% of a coordinator loop's samples in work that each call repeated. It copied the two vectors of every statement and
+expression that it ran, bound each conversion again, and converted the initial NULL of each variable from text. Calls now share the compiled statement, and copy
+only its handle when they need a portal. The conversions between built-in types stay with the routine, and only a domain checks the initial NULL.
+
+300,000 calls of a function with two variables and four expressions, built with `-O2`, alternating on a loaded machine, took 3.4, 5.2 and 5.2 µs of the
+coordinator's CPU each, and now 2.3, 2.3 and 4.1. The gain for the mix was not measured by itself.
+
+The statements of a body already run as point plans. Sending independent ones together was not built. Evaluating the arguments of `CALL` without a plan would save about 1%.

@@ -31,8 +31,7 @@ add_tessera_test(replication_simulation simulation/replication
 add_tessera_test(controller_simulation simulation/controller
   tessera_controller tessera_simulated_runtime tessera_simulated_metadata)
 add_tessera_test(bench unit/bench tessera_bench)
-add_tessera_test(backup unit/backup PARTS 1 tessera_sql_parser)
-target_sources(backup_test PRIVATE ${PROJECT_SOURCE_DIR}/src/cli/backup/script_parser.cpp)
+add_tessera_test(backup unit/backup PARTS 1 tessera_backup)
 # CTest starts the tests in this order, and those of model_test are the longest.
 add_tessera_test(model simulation/model PARTS 11
   tessera_worker tessera_coordinator tessera_controller ${simulated_node}
@@ -44,7 +43,7 @@ endforeach()
 if(NOT TESSERA_SANITIZERS)
   target_link_libraries(model_test PRIVATE jemalloc)
 endif()
-add_tessera_test(simulation simulation/cluster PARTS 32
+add_tessera_test(simulation simulation/cluster PARTS 64
   tessera_worker tessera_coordinator tessera_controller ${simulated_node}
   SEED_PARTS SpeculationFaults.Exclusive* Failover.OfBusy* Cutover.RollingRestart*)
 add_tessera_test(session simulation/session
@@ -77,5 +76,7 @@ foreach(source IN LISTS benchmark_sources)
     tessera_worker tessera_coordinator tessera_controller ${simulated_node} jemalloc)
   add_dependencies(benchmarks ${name})
 endforeach()
-target_sources(hot_row_benchmark PRIVATE
-  simulation/cluster/simulated_cluster.cpp simulation/cluster/sql_client.cpp)
+foreach(name hot_mix_benchmark hot_row_benchmark message_count_benchmark)
+  target_sources(${name} PRIVATE simulation/cluster/message_tap.cpp
+    simulation/cluster/simulated_cluster.cpp simulation/cluster/sql_client.cpp)
+endforeach()

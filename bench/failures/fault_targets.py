@@ -30,7 +30,8 @@ RESTART_TRANSACTION_COUNT = 500
 ROW_COUNT = 20000
 LOAD_WARMUP_SECONDS = 3
 HARD_LIMIT_SECONDS = 30
-RELAY_HOST = "127.0.0.2"
+# The address for which the certificates of a local cluster are valid.
+LOCAL_HOST = "127.0.0.1"
 Result = TypeVar("Result")
 
 
@@ -164,7 +165,7 @@ class FaultBenchmark:
         nodes = self.cluster.get_nodes("worker") + self.cluster.get_nodes("controller")
         relays: dict[str, Relay] = {}
         for node in nodes:
-            addresses = ("127.0.0.1", node["port"]), (RELAY_HOST, node["port"])
+            addresses = (LOCAL_HOST, node["port"]), (LOCAL_HOST, 0)
             relays[node["name"]] = stack.enter_context(closing(
                 Relay(*addresses) if node["role"] == "worker"
                 else TlsRelay(*addresses, self.cluster.tls_directory)
@@ -172,8 +173,10 @@ class FaultBenchmark:
 
         def rewrite_addresses(data: bytes) -> bytes:
             for worker in self.workers:
-                port = relays[worker].port
-                data = data.replace(f"127.0.0.1:{port}".encode(), f"{RELAY_HOST}:{port}".encode())
+                ports = relays[worker].target_address[1], relays[worker].port
+                address, relay_address = (f"{LOCAL_HOST}:{port}".encode() for port in ports)
+                assert len(address) == len(relay_address), f"the ports {ports} differ in length"
+                data = data.replace(address, relay_address)
             return data
 
         controller_relays = [relay for name, relay in relays.items() if name not in self.workers]
@@ -189,7 +192,7 @@ class FaultBenchmark:
                 f"--data-dir={directory / 'relayed'}", f"--tls-dir={self.cluster.tls_directory}",
                 f"--sql-listen=127.0.0.1:{sql_port}", f"--listen=127.0.0.1:{rpc_port}",
                 f"--http-listen=127.0.0.1:{http_port}", "--log-level=error", "--controllers",
-                ",".join(f"{RELAY_HOST}:{relay.port}" for relay in controller_relays),
+                ",".join(f"{LOCAL_HOST}:{relay.port}" for relay in controller_relays),
             ],
         ))
         stack.callback(process.kill)

@@ -27,7 +27,7 @@ CREATE_ORDERS = """
         status text, created_at timestamptz DEFAULT now(), details text,
         PRIMARY KEY (buyer_id, order_id))"""
 COPY_ORDERS = r"\copy orders FROM '{path}'"
-LOAD_NAMES = ["insert-batches", "insert-select", "copy", "truncate-copy"]
+LOAD_NAMES = ["insert-batches", "insert-select", "copy", "truncate-copy", "shuffled-copy"]
 OTHER_OPERATIONS = {
     "index": ["CREATE INDEX by_listing ON orders (listing_id)"],
     "concurrent-index": ["CREATE INDEX CONCURRENTLY by_listing ON orders (listing_id)"],
@@ -99,6 +99,9 @@ def prepare_load(server: Server, name: str, row_count: int, path: Path) -> list[
     if "copy" in name and not path.exists():
         query = insertion[insertion.index("SELECT"):].replace("'expired',", "'expired', now(),")
         server.run_commands(rf"\copy ({' '.join(query.split())}) TO '{path}'")
+    shuffled_path = path.with_suffix(".shuffled")
+    if name == "shuffled-copy":
+        subprocess.run(["shuf", f"--output={shuffled_path}", path], check=True)
     server.run_commands(CREATE_ORDERS)
     if not server.is_postgres:
         server.run_commands("SELECT create_distributed_table('orders', 'buyer_id')")
@@ -108,6 +111,7 @@ def prepare_load(server: Server, name: str, row_count: int, path: Path) -> list[
             for first in range(1, row_count + 1, BATCH_ROW_COUNT)],
         "insert-select": [insertion],
         "copy": [COPY_ORDERS.format(path=path)],
+        "shuffled-copy": [COPY_ORDERS.format(path=shuffled_path)],
         "truncate-copy": ["BEGIN", "TRUNCATE orders", COPY_ORDERS.format(path=path), "COMMIT"],
     }[name]
 

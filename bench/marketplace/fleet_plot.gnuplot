@@ -12,21 +12,21 @@ set ylabel "Thousand transactions/s"
 stats scaling every ::0::0 using ($3 / $1) nooutput
 set title "Peak, with 2 coordinators for 5 workers"
 set xlabel "Workers"
-set xrange [0:42]
+set xrange [0:105]
 set key top left
 plot scaling using 1:($3 / 1000) with linespoints linewidth 2 pointtype 7 \
-         linecolor "#0072b2" title "Median of three runs", \
+         linecolor "#0072b2" title "Measured", \
      x * STATS_mean / 1000 dashtype 2 linecolor "#777777" title "Linear"
 
-set title "Moves, a killed coordinator and a lost worker"
+set title "250,000 offered, through four events"
 set xlabel "Seconds"
-set xrange [0:600]
-set yrange [0:60]
-set ytics nomirror
-set y2label "p99 of the median generator, ms" textcolor "#d55e00"
-set y2range [0:*]
-set y2tics
+set xrange [0:140]
+set yrange [0:340]
 unset key
-plot faults using 1:($2 / 1000) with lines linewidth 2 linecolor "#0072b2", \
-     faults using 1:3 axes x1y2 with lines linewidth 2 linecolor "#d55e00"
+array event_names[4] = ["DDL", "Coordinator", "Worker", "Zone"]
+array event_times[4] = [12, 27, 48, 93]
+do for [index=1:4] {
+    set label index event_names[index] at event_times[index], 325 - 25 * (index == 2) point pointtype 11 offset 0.3, 0
+}
+plot faults using 1:($2 / 1000) with lines linewidth 2 linecolor "#0072b2"
 unset multiplot

@@ -10,9 +10,9 @@ from marketplace.mix_targets import run_loaded_postgres, run_mix
 # "speculative" is last because it changes the tables.
 FORMS = {
     "uniform": ("--uniform -c 512", "--uniform -c 128"),
-    "skewed": ("-c 48", "-c 64"),
+    "skewed": ("-c 128", "-c 48"),
     "procedures": ("--mix=procedures -c 384", "--mix=procedures -c 64"),
-    "speculative": ("-c 384", "-c 64"),
+    "speculative": ("-c 384", "-c 48"),
 }
 WARMUP_SECONDS = 3
 

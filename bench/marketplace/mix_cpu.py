@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import subprocess
 import time
 from collections import Counter
@@ -30,6 +31,11 @@ def read_thread_counters(pids: list[int]) -> Counter[str]:
     return counters
 
 
+def read_cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def measure_run(cluster: LocalCluster, arguments: argparse.Namespace,
                 bench_flags: list[str]) -> str:
     coordinators = [] if arguments.one_address else cluster.get_nodes("coordinator")
@@ -45,9 +51,11 @@ def measure_run(cluster: LocalCluster, arguments: argparse.Namespace,
         # The sample starts late and ends early, because the logins take an unknown time.
         time.sleep(WARMUP_SECONDS + 1.5)
         before = read_thread_counters(pids)
-        sample_seconds = seconds - 1.5
+        generator_seconds = -read_cpu_seconds(bench.pid)
+        sample_seconds = seconds - 2
         time.sleep(sample_seconds)
         counters = read_thread_counters(pids) - before
+        generator_seconds += read_cpu_seconds(bench.pid)
         result = json.loads(bench.communicate()[0])
     total = result["total"]
     transaction_count = total["tps"] * sample_seconds
@@ -58,7 +66,8 @@ def measure_run(cluster: LocalCluster, arguments: argparse.Namespace,
         f" {sum(costs[name] for name in groups):.0f} us"
         f" ({'+'.join(f'{costs[name]:.0f}' for name in groups)}), queued {costs['queued']:.0f},"
         f" {counters['switches'] / transaction_count:.2f} switches,"
-        f" {sum(counters[name] for name in groups) / 1e9 / sample_seconds:.1f} cores"
+        f" {sum(counters[name] for name in groups) / 1e9 / sample_seconds:.1f} cores,"
+        f" {generator_seconds / sample_seconds:.1f} in the generator"
         + ("" if result["passed"] else " FAILED")
         + "".join(f" {sample['tps'] / 1000:.0f}/{sample['p99_ms']:.0f}"
                   for sample in result["timeline"] if arguments.interval)

@@ -1,6 +1,5 @@
 """Keeps a copy of the marketplace tables in a PostgreSQL subscriber, and compares it."""
 
-import hashlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -11,21 +10,10 @@ from psycopg import sql
 from harness.concurrency import wait_until
 from harness.postgres_server import run_postgres_server
 from harness.programs import REPOSITORY_ROOT
+from production.checksums import compare_checksums, compute_checksums
 
-TABLES = ("orders", "inventory", "seller_balances")
 MARKER_TABLE = "CREATE TABLE feed_markers (marker_id int PRIMARY KEY)"
 TIMEOUT_SECONDS = 1800
-
-
-def compute_checksum(connection: psycopg.Connection[Any], table: str) -> tuple[int, int]:
-    """Returns the row count and the sum of the rows' hashes, which cover all columns."""
-    row_count = checksum = 0
-    connection.execute("SET TimeZone = 'UTC'")
-    with connection.cursor().copy(f"COPY {table} TO STDOUT") as rows:
-        for row in rows:
-            row_count += 1
-            checksum += int.from_bytes(hashlib.blake2b(row, digest_size=8).digest(), "big")
-    return row_count, checksum
 
 
 class Feed:
@@ -51,18 +39,10 @@ class Feed:
 
     def compare_tables(self) -> list[str]:
         """Returns the differences once the subscriber has caught up. All writes must have ended."""
-        failures = []
         with psycopg.connect(self.endpoint, autocommit=True) as publisher:
             publisher.execute("INSERT INTO feed_markers VALUES (1)")
             self.wait_for_condition("SELECT count(*) = 1 FROM feed_markers")
-            for table in TABLES:
-                expected = compute_checksum(publisher, table)
-                actual = compute_checksum(self.subscriber, table)
-                print(f"Feed: {actual[0]} of {expected[0]} rows of {table}")
-                if actual != expected:
-                    failures.append(f"expected (row count, checksum) = {expected} for the"
-                                    f" subscriber's {table}; got {actual}")
-        return failures
+            return compare_checksums("Feed", compute_checksums(publisher), self.subscriber)
 
 
 @contextmanager

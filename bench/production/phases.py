@@ -9,7 +9,8 @@ import psycopg
 
 from common.mix_run import MixRun
 from production.feed import Feed
-from production.fleet import ZONES, Fleet, Host
+from production.fleet import Fleet
+from production.hosts import ZONES, Host
 from production.load import Load
 
 SPIKE_FACTOR = 4
@@ -66,13 +67,15 @@ class Schedule:
         self.fleet.wait_for_catch_up()
         self.fleet.run_admin("rebalance")
 
-    def restart_all_nodes(self) -> None:
+    def upgrade_all_nodes(self) -> None:
+        self.fleet.install_new_binary()
         for role in ("controller", "worker", "coordinator"):
             self.load.is_restart_in_progress = role == "coordinator"
             for host in self.fleet.list_hosts(role):
                 self.stop_hosts([host], signal.SIGTERM)
                 self.restart_hosts([host])
         self.load.is_restart_in_progress = False
+        self.fleet.run_admin("finalize-upgrade")
 
     def kill_coordinator(self) -> None:
         hosts = self.fleet.list_hosts("coordinator")[:1]
@@ -93,21 +96,27 @@ class Schedule:
     def restart_zone(self) -> None:
         self.restart_hosts(self.fleet.list_hosts(zone=ZONES[0]))
 
+    def save_metrics(self, phase_count: int) -> None:
+        if output_directory := self.load.arguments.output:
+            self.fleet.save_metrics(output_directory / "metrics" / str(phase_count))
+
     def run_phases(self) -> list[Phase]:
         """Each phase consists of whole segments of the load."""
-        phases = []
+        phases: list[Phase] = []
         first_index = self.load.wait_for_next_segment()
         for name, cause_event in EVENTS.items():
+            self.save_metrics(len(phases))
             time.sleep(LEAD_SHARE * self.load.arguments.seconds)
             start_time = time.monotonic()
             extra_run = cause_event(self)
             seconds = time.monotonic() - start_time
-            print(f"{name}: {seconds:.1f} s", flush=True)
+            print(f"{time.strftime('%T')} {name}: ended after {seconds:.1f} s", flush=True)
             time.sleep(RECOVERY_SHARE * self.load.arguments.seconds)
             end_index = self.load.wait_for_next_segment()
             segments = self.load.segments[first_index:end_index]
             phases.append(Phase(name, start_time, seconds, segments, extra_run))
             first_index = end_index
+        self.save_metrics(len(phases))
         self.load.stop_event.set()
         return phases
 
@@ -118,7 +127,7 @@ EVENTS: dict[str, Callable[[Schedule], MixRun | None]] = {
     "index build": Schedule.build_index,
     "column addition": Schedule.add_column,
     "new workers": Schedule.add_workers,
-    "rolling restart": Schedule.restart_all_nodes,
+    "rolling upgrade": Schedule.upgrade_all_nodes,
     "killed coordinator": Schedule.kill_coordinator,
     "destroyed worker": Schedule.destroy_worker,
     "zone loss": Schedule.kill_zone,

@@ -61,20 +61,21 @@ def print_mix_table(phases: list[Phase], segments: list[MixRun]) -> None:
 
 def print_staff_table(phases: list[Phase], results: list[QueryResult]) -> None:
     print_header("Staff queries, with their number and the longest time:",
-                 "Phase", *QUERIES, "Transient errors")
+                 "Phase", *QUERIES, "Archive lag, s", "Transient errors")
     boundaries = [phase.segments[0].start_time for phase in phases] + [float("inf")]
     for phase, (start_time, end_time) in zip(phases, itertools.pairwise(boundaries)):
         durations: dict[str, list[float]] = {query_type: [] for query_type in QUERIES}
         error_counts: Counter[str] = Counter()
-        for result in results:
-            if start_time <= result.start_time < end_time:
-                durations[result.query_type].append(result.seconds)
-                if result.transient_sqlstate:
-                    error_counts[result.transient_sqlstate] += 1
+        phase_results = [result for result in results if start_time <= result.start_time < end_time]
+        for result in phase_results:
+            durations[result.query_type].append(result.seconds)
+            if error := result.transient_sqlstate or result.archive_error:
+                error_counts[error] += 1
         print_row(phase.name,
                   *(f"{len(values)}, {1000 * max(values, default=0):.0f} ms"
                     for values in durations.values()),
-                  ", ".join(f"{count} x {sqlstate}" for sqlstate, count in error_counts.items()))
+                  max((result.archive_lag_seconds for result in phase_results), default=0),
+                  ", ".join(f"{count} x {error}" for error, count in error_counts.items()))
     print(flush=True)
 
 

@@ -1,4 +1,4 @@
-"""Runs the staff's lookups, reports and audits beside the mix."""
+"""Runs the staff's lookups, reports and audits beside the mix, and samples the archive's lag."""
 
 import argparse
 import random
@@ -27,8 +27,10 @@ QUERIES = {
            GROUP BY seller_id ORDER BY 2 DESC LIMIT 10""",
     ],
     "audit": [AUDIT_QUERY],
+    "archive status": ["SELECT lag_seconds, error FROM tessera_archive"],
 }
-LOOKUP_INTERVAL_SECONDS = 0.1
+# The other query types use --report-interval.
+INTERVAL_SECONDS = {"lookup": 0.1, "archive status": 0.25}
 TRANSIENT_SQLSTATES = ("40001", "08", "57P")
 
 
@@ -37,8 +39,11 @@ class QueryResult:
     query_type: str
     start_time: float
     seconds: float = 0
+    archive_lag_seconds: float = 0
     # An error that a client must expect while nodes fail.
     transient_sqlstate: str | None = None
+    # The archive retries after an error, so only a gap or a wrong restore fails the run.
+    archive_error: str | None = None
     failure: str | None = None
 
 
@@ -53,6 +58,8 @@ def run_query(endpoint: str, query_type: str, arguments: argparse.Namespace) -> 
             rows = connection.execute(query).fetchall()
         if query_type == "audit" and rows != [(0, 0)]:
             result.failure = f"expected the audit to return (0, 0); got {rows}"
+        if query_type == "archive status":
+            result.archive_lag_seconds, result.archive_error = rows[0]
     except psycopg.Error as error:
         sqlstate = error.sqlstate or "08006"
         if sqlstate.startswith(TRANSIENT_SQLSTATES):
@@ -71,7 +78,7 @@ def run_staff_queries(endpoints: list[str],
     stop_event = threading.Event()
 
     def run_client(query_type: str) -> None:
-        interval = LOOKUP_INTERVAL_SECONDS if query_type == "lookup" else arguments.report_interval
+        interval = INTERVAL_SECONDS.get(query_type, arguments.report_interval)
         while not stop_event.wait(random.uniform(0.5, 1.5) * interval):
             results.append(run_query(random.choice(endpoints), query_type, arguments))
 

@@ -211,6 +211,7 @@ def start_servers(arguments: argparse.Namespace, cleanup: ExitStack) -> list[str
         postgres = cleanup.enter_context(run_postgres_server())
         with postgres.open_connection() as connection:
             connection.execute("ALTER SYSTEM SET shared_buffers = '2GB'")
+            connection.execute("ALTER SYSTEM SET fsync = on")
         postgres.stop_server()
         postgres.start_server()
     cluster = cleanup.enter_context(run_default_cluster(arguments))

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <variant>
 #include <vector>
@@ -53,11 +54,15 @@ struct ViewDefinition {
   std::vector<ViewSource> sources{};
   // The view is not stored: it is the form in which a query reads a sequence.
   bool is_sequence = false;
+  // It belongs to a table, which has the query's result if `is_populated`.
+  bool is_materialized = false;
+  bool is_populated = true;
 
   bool operator==(const ViewDefinition&) const = default;
 };
 
-// A secondary index or a primary key. Its IndexDescriptor is in the table, whose writers need it.
+// A secondary index, a primary key or a partition. Its definition is in the table, whose writers
+// need it.
 struct IndexLocation {
   uint32_t table_oid = 0;
 
@@ -136,6 +141,16 @@ struct RoutineDefinition {
   }
 };
 
+// The part of a table that a publication has.
+struct PublishedSubset {
+  // Ascending indexes in the table's columns. Empty for all columns.
+  std::vector<uint32_t> columns{};
+  // Stored text over the table's columns, or empty.
+  std::string row_filter{};
+
+  bool operator==(const PublishedSubset&) const = default;
+};
+
 struct PublicationDefinition {
   // The bits of `actions`, which are stored.
   enum Action : uint8_t { kInsert = 1, kUpdate = 2, kDelete = 4, kTruncate = 8 };
@@ -144,8 +159,24 @@ struct PublicationDefinition {
   bool has_all_tables = false;
   // Can include dropped tables, whose OIDs are never reused.
   std::vector<uint32_t> table_oids{};
+  // publish_via_partition_root.
+  bool publishes_via_root = false;
+  // By table OID. A table that is published whole has none.
+  std::map<uint32_t, PublishedSubset> subsets{};
 
   bool operator==(const PublicationDefinition&) const = default;
+};
+
+// Its progress, and whether it is enabled, are in a proto::SubscriptionState, which no backup has.
+struct SubscriptionDefinition {
+  // Can contain a password.
+  std::string connection_string;
+  std::vector<std::string> publications{};
+  // Empty for NONE.
+  std::string slot_name{};
+  bool disables_on_error = false;
+
+  bool operator==(const SubscriptionDefinition&) const = default;
 };
 
 struct RoleListDefinition {
@@ -157,6 +188,7 @@ struct RoleListDefinition {
 
 using ObjectDefinition =
     std::variant<std::monostate, SequenceDefinition, ViewDefinition, IndexLocation, TypeEntry,
-                 RoutineDefinition, RoleListDefinition, PublicationDefinition>;
+                 RoutineDefinition, RoleListDefinition, PublicationDefinition,
+                 SubscriptionDefinition>;
 
 }  // namespace tessera

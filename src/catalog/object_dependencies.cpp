@@ -1,6 +1,7 @@
 #include "catalog/object_dependencies.h"
 
 #include "catalog/entry_types.h"
+#include "catalog/policies.h"
 
 namespace tessera {
 
@@ -15,7 +16,7 @@ std::set<uint32_t> list_dependencies(const RelationDescriptor& entry) {
     for (const uint32_t oid : get_domain_definition(type).default_relation_oids) oids.insert(oid);
     for (const auto& function : get_domain_definition(type).functions) oids.insert(function.first);
   }
-  for (const ViewSource& source : entry.get_sources()) oids.insert(source.oid);
+  for (const ViewSource* source : list_query_sources(entry)) oids.insert(source->oid);
   for (const uint32_t oid : entry.get_routine().body_oids) oids.insert(oid);
   for (const TriggerDescriptor& trigger : entry.triggers) oids.insert(trigger.function_oid);
   if (get_owner_table_oid(entry) != 0) oids.insert(get_owner_table_oid(entry));

@@ -127,12 +127,17 @@ void encode_index(const IndexDescriptor& index, proto::StoredRelation::Index& st
     stored_key.set_has_nulls_first(key.has_nulls_first);
     stored_key.set_operator_class(key.operator_class);
     stored_key.set_collation(key.collation);
+    stored_key.set_tests_overlap(key.tests_overlap);
   }
   stored.set_predicate(index.predicate);
   stored.set_is_unique(index.is_unique);
   stored.set_is_constraint(index.is_constraint);
   stored.set_has_equal_nulls(index.has_equal_nulls);
   stored.set_is_hash(index.is_hash);
+  stored.set_is_exclusion(index.is_exclusion);
+  stored.set_partition_oid(index.partition_oid);
+  stored.set_is_inverted(index.is_inverted);
+  stored.set_is_gist(index.is_gist);
   stored.set_has_global_option(index.has_global_option);
   if (!index.has_outdated_entries) stored.set_function_revision(kFunctionRevision);
   stored.set_has_outdated_entries(index.has_outdated_entries);
@@ -152,9 +157,13 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
                         .is_constraint = stored.is_constraint(),
                         .has_equal_nulls = stored.has_equal_nulls(),
                         .is_hash = stored.is_hash(),
+                        .is_inverted = stored.is_inverted(),
+                        .is_gist = stored.is_gist(),
                         .has_global_option = stored.has_global_option(),
                         .state = static_cast<IndexState>(stored.state()),
-                        .timing = static_cast<ConstraintTiming>(stored.timing())};
+                        .timing = static_cast<ConstraintTiming>(stored.timing()),
+                        .is_exclusion = stored.is_exclusion(),
+                        .partition_oid = stored.partition_oid()};
   if (stored.has_outdated_entries()) {
     index.has_outdated_entries = true;
   } else if (const uint32_t revision = stored.function_revision();
@@ -176,7 +185,8 @@ IndexDescriptor decode_index(const proto::StoredRelation::Index& stored,
                           .is_descending = key.is_descending(),
                           .has_nulls_first = key.has_nulls_first(),
                           .operator_class = key.operator_class(),
-                          .collation = key.collation()});
+                          .collation = key.collation(),
+                          .tests_overlap = key.tests_overlap()});
     if (key.has_column()) index.keys.back().column = check_column_index(key.column(), table);
   }
   return index;
@@ -193,6 +203,7 @@ void encode_foreign_key(const ForeignKey& key, proto::StoredRelation::ForeignKey
   stored.set_is_match_full(key.is_match_full);
   stored.set_timing(static_cast<uint32_t>(key.timing));
   stored.set_is_validated(key.is_validated);
+  stored.set_partition_oid(key.partition_oid);
   stored.mutable_delete_set_columns()->Add(key.delete_set_columns.begin(),
                                            key.delete_set_columns.end());
   stored.set_oid(key.oid);
@@ -213,7 +224,30 @@ ForeignKey decode_foreign_key(const proto::StoredRelation::ForeignKey& stored) {
           .delete_set_columns = {stored.delete_set_columns().begin(),
                                  stored.delete_set_columns().end()},
           .oid = stored.oid(),
-          .index_oid = stored.index_oid()};
+          .index_oid = stored.index_oid(),
+          .partition_oid = stored.partition_oid()};
+}
+
+// `Stored` is a relation or a column.
+template <typename Stored>
+void encode_acl(const Acl& acl, Stored& stored) {
+  for (const AclItem& item : acl) {
+    auto& stored_item = *stored.add_acl_items();
+    stored_item.set_grantee_oid(item.grantee_oid);
+    stored_item.set_grantor_oid(item.grantor_oid);
+    stored_item.set_privileges(item.privileges);
+    stored_item.set_grant_options(item.grant_options);
+  }
+}
+
+template <typename Stored>
+Acl decode_acl(const Stored& stored) {
+  Acl acl;
+  for (const auto& item : stored.acl_items()) {
+    acl.push_back(
+        {item.grantee_oid(), item.grantor_oid(), item.privileges(), item.grant_options()});
+  }
+  return acl;
 }
 
 // The fields that only DDL and the system catalogs use.
@@ -223,25 +257,14 @@ void encode_access_fields(const RelationDescriptor& descriptor, proto::StoredRel
   stored.set_owner_oid(descriptor.owner_oid);
   if (!descriptor.acl) return;
   stored.set_has_acl(true);
-  for (const AclItem& item : *descriptor.acl) {
-    auto& stored_item = *stored.add_acl_items();
-    stored_item.set_grantee_oid(item.grantee_oid);
-    stored_item.set_grantor_oid(item.grantor_oid);
-    stored_item.set_privileges(item.privileges);
-    stored_item.set_grant_options(item.grant_options);
-  }
+  encode_acl(*descriptor.acl, stored);
 }
 
 void decode_access_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
   descriptor.lock_revocation_count = stored.lock_revocation_count();
   descriptor.verified_id_block = stored.verified_id_block();
   descriptor.owner_oid = stored.owner_oid();
-  if (!stored.has_acl()) return;
-  Acl& acl = descriptor.acl.emplace();
-  for (const auto& item : stored.acl_items()) {
-    acl.push_back(
-        {item.grantee_oid(), item.grantor_oid(), item.privileges(), item.grant_options()});
-  }
+  if (stored.has_acl()) descriptor.acl = decode_acl(stored);
 }
 
 void encode_sources(const std::vector<ViewSource>& sources, proto::StoredRelation& stored) {
@@ -270,15 +293,25 @@ std::vector<ViewSource> decode_sources(const proto::StoredRelation& stored) {
   return sources;
 }
 
+void encode_view(const ViewDefinition& view, proto::StoredRelation& stored) {
+  stored.set_view_query(view.query);
+  stored.set_is_unpopulated(!view.is_populated);
+  encode_sources(view.sources, stored);
+}
+
+ViewDefinition decode_view(const proto::StoredRelation& stored) {
+  return {.query = stored.view_query(),
+          .sources = decode_sources(stored),
+          .is_materialized = static_cast<RelationKind>(stored.kind()) == RelationKind::kTable,
+          .is_populated = !stored.is_unpopulated()};
+}
+
 struct DefinitionEncoder {
   void operator()(std::monostate /*none*/) const {}
   void operator()(const SequenceDefinition& sequence) const {
     encode_sequence(sequence, *stored.mutable_sequence());
   }
-  void operator()(const ViewDefinition& view) const {
-    stored.set_view_query(view.query);
-    encode_sources(view.sources, stored);
-  }
+  void operator()(const ViewDefinition& view) const { encode_view(view, stored); }
   void operator()(const IndexLocation& index) const {
     stored.set_indexed_table_oid(index.table_oid);
   }
@@ -314,8 +347,23 @@ struct DefinitionEncoder {
     auto& stored_publication = *stored.mutable_publication();
     stored_publication.set_actions(publication.actions);
     stored_publication.set_has_all_tables(publication.has_all_tables);
+    stored_publication.set_publishes_via_root(publication.publishes_via_root);
     stored_publication.mutable_table_oids()->Assign(publication.table_oids.begin(),
                                                     publication.table_oids.end());
+    for (const auto& [table_oid, subset] : publication.subsets) {
+      auto& stored_subset = *stored_publication.add_subsets();
+      stored_subset.set_table_oid(table_oid);
+      stored_subset.mutable_columns()->Assign(subset.columns.begin(), subset.columns.end());
+      stored_subset.set_row_filter(subset.row_filter);
+    }
+  }
+  void operator()(const SubscriptionDefinition& subscription) const {
+    auto& stored_subscription = *stored.mutable_subscription();
+    stored_subscription.set_connection_string(subscription.connection_string);
+    stored_subscription.mutable_publications()->Assign(subscription.publications.begin(),
+                                                       subscription.publications.end());
+    stored_subscription.set_slot_name(subscription.slot_name);
+    stored_subscription.set_disables_on_error(subscription.disables_on_error);
   }
 
   proto::StoredRelation& stored;
@@ -351,14 +399,16 @@ RoutineDefinition decode_routine(const proto::StoredRelation& entry) {
 ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
   switch (static_cast<RelationKind>(stored.kind())) {
     case RelationKind::kTable:
+      return stored.view_query().empty() ? ObjectDefinition() : decode_view(stored);
     case RelationKind::kSchema:
     case RelationKind::kDatabase:
       return {};
     case RelationKind::kSequence:
       return decode_sequence(stored.sequence());
     case RelationKind::kView:
-      return ViewDefinition{stored.view_query(), decode_sources(stored)};
+      return decode_view(stored);
     case RelationKind::kIndex:
+    case RelationKind::kPartition:
       return IndexLocation{stored.indexed_table_oid()};
     case RelationKind::kType:
       return TypeEntry{decode_type_definition(stored.oid(), stored.enum_definition())};
@@ -368,10 +418,23 @@ ObjectDefinition decode_definition(const proto::StoredRelation& stored) {
       return RoleListDefinition{stored.encoded_roles()};
     case RelationKind::kPublication: {
       const auto& publication = stored.publication();
-      return PublicationDefinition{
+      PublicationDefinition definition{
           publication.actions(),
           publication.has_all_tables(),
-          {publication.table_oids().begin(), publication.table_oids().end()}};
+          {publication.table_oids().begin(), publication.table_oids().end()},
+          publication.publishes_via_root()};
+      for (const auto& subset : publication.subsets())
+        definition.subsets[subset.table_oid()] = {
+            {subset.columns().begin(), subset.columns().end()}, subset.row_filter()};
+      return definition;
+    }
+    case RelationKind::kSubscription: {
+      const auto& subscription = stored.subscription();
+      return SubscriptionDefinition{
+          subscription.connection_string(),
+          {subscription.publications().begin(), subscription.publications().end()},
+          subscription.slot_name(),
+          subscription.disables_on_error()};
     }
   }
   throw make_corruption_error(fmt::format("object kind {} is unknown", stored.kind()));
@@ -389,6 +452,7 @@ void encode_trigger(const TriggerDescriptor& trigger, proto::StoredRelation::Tri
   stored.set_old_table_name(trigger.old_table_name);
   stored.set_new_table_name(trigger.new_table_name);
   stored.set_is_constraint(trigger.is_constraint);
+  stored.set_partition_oid(trigger.partition_oid);
   stored.set_timing(static_cast<uint32_t>(trigger.timing));
 }
 
@@ -404,7 +468,37 @@ TriggerDescriptor decode_trigger(const proto::StoredRelation::Trigger& stored) {
           .old_table_name = stored.old_table_name(),
           .new_table_name = stored.new_table_name(),
           .is_constraint = stored.is_constraint(),
-          .timing = static_cast<ConstraintTiming>(stored.timing())};
+          .timing = static_cast<ConstraintTiming>(stored.timing()),
+          .partition_oid = stored.partition_oid()};
+}
+
+void encode_row_security(const RelationDescriptor& table, proto::StoredRelation& stored) {
+  stored.set_has_row_security(table.has_row_security);
+  stored.set_forces_row_security(table.forces_row_security);
+  for (const PolicyDescriptor& policy : table.policies) {
+    auto& stored_policy = *stored.add_policies();
+    stored_policy.set_name(policy.name);
+    stored_policy.set_oid(policy.oid);
+    stored_policy.set_command(static_cast<uint32_t>(policy.command));
+    stored_policy.set_is_permissive(policy.is_permissive);
+    stored_policy.mutable_role_oids()->Assign(policy.role_oids.begin(), policy.role_oids.end());
+    encode_view(policy.using_condition, *stored_policy.mutable_using_condition());
+    encode_view(policy.check_condition, *stored_policy.mutable_check_condition());
+  }
+}
+
+void decode_row_security(const proto::StoredRelation& stored, RelationDescriptor& table) {
+  table.has_row_security = stored.has_row_security();
+  table.forces_row_security = stored.forces_row_security();
+  for (const auto& policy : stored.policies()) {
+    table.policies.push_back({policy.name(),
+                              policy.oid(),
+                              static_cast<PolicyCommand>(policy.command()),
+                              policy.is_permissive(),
+                              {policy.role_oids().begin(), policy.role_oids().end()},
+                              decode_view(policy.using_condition()),
+                              decode_view(policy.check_condition())});
+  }
 }
 
 void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRelation& stored) {
@@ -430,6 +524,7 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
     encode_trigger(trigger, *stored.add_triggers());
   for (const uint32_t oid : descriptor.disabled_foreign_key_oids)
     stored.add_disabled_foreign_key_oids(oid);
+  encode_row_security(descriptor, stored);
   stored.set_database_oid(descriptor.database_oid);
   stored.set_primary_key_oid(descriptor.primary_key_oid);
   encode_index_options(descriptor.primary_key_options, *stored.mutable_primary_key_options());
@@ -449,6 +544,45 @@ void encode_entry_fields(const RelationDescriptor& descriptor, proto::StoredRela
     auto& comment = *stored.add_comments();
     comment.set_oid(oid);
     comment.set_text(text);
+  }
+}
+
+void encode_partition_fields(const RelationDescriptor& descriptor, bool includes_properties,
+                             proto::StoredRelation& stored) {
+  stored.set_partitioning(encode_partitioning(descriptor.partitioning, includes_properties));
+  stored.set_partition_scope(static_cast<uint32_t>(descriptor.partition_scope));
+  if (!includes_properties) return;
+  for (const auto& [key, expression] : descriptor.partition_defaults) {
+    auto& entry = *stored.add_partition_defaults();
+    entry.set_partition_oid(key.first);
+    entry.set_column(key.second);
+    entry.set_expression(expression);
+  }
+}
+
+void decode_partition_fields(const proto::StoredRelation& stored, RelationDescriptor& descriptor) {
+  descriptor.partitioning = decode_partitioning(stored.partitioning());
+  descriptor.partition_scope = static_cast<PartitionScope>(stored.partition_scope());
+  for (const auto& entry : stored.partition_defaults())
+    descriptor.partition_defaults[{entry.partition_oid(), entry.column()}] = entry.expression();
+  const auto check_partition_oid = [&](uint32_t oid) {
+    if (descriptor.partitioning.find_partition(oid) == nullptr)
+      throw make_corruption_error(fmt::format("no partition with OID {}", oid));
+  };
+  const auto check_objects = [&](const auto& objects) {
+    for (const auto& object : objects)
+      check_partition_oid(descriptor.get_declaring_oid(object.partition_oid));
+  };
+  check_partition_oid(descriptor.oid);
+  check_objects(descriptor.indexes);
+  check_objects(descriptor.check_constraints);
+  check_objects(descriptor.foreign_keys);
+  check_objects(descriptor.triggers);
+  const PartitionTree& tree = descriptor.partitioning.get_tree();
+  for (const RetiredRows& rows : tree.retired_rows) check_partition_oid(rows.ancestor_oid);
+  for (const Partition& partition : tree.partitions) {
+    for (const uint32_t index : partition.key_columns) check_column_index(index, descriptor);
+    for (const uint32_t index : partition.not_null_columns) check_column_index(index, descriptor);
   }
 }
 
@@ -475,6 +609,7 @@ void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor
     descriptor.triggers.push_back(decode_trigger(trigger));
   for (const uint32_t oid : stored.disabled_foreign_key_oids())
     descriptor.disabled_foreign_key_oids.push_back(oid);
+  decode_row_security(stored, descriptor);
   descriptor.database_oid = stored.database_oid();
   descriptor.primary_key_oid = stored.primary_key_oid();
   descriptor.primary_key_options = decode_index_options(stored.primary_key_options());
@@ -498,15 +633,21 @@ std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor) {
     add_text(std::get<RoutineDefinition>(descriptor.definition).body);
   for (ColumnDescriptor& column : descriptor.columns) add_text(column.default_expression);
   for (CheckConstraint& check : descriptor.check_constraints) add_text(check.expression);
+  for (auto& [key, expression] : descriptor.partition_defaults) add_text(expression);
   for (IndexDescriptor& index : descriptor.indexes) {
     for (IndexKey& key : index.keys) add_text(key.expression);
     add_text(index.predicate);
   }
   for (TriggerDescriptor& trigger : descriptor.triggers) add_text(trigger.condition);
+  for (PolicyDescriptor& policy : descriptor.policies) {
+    add_text(policy.using_condition.query);
+    add_text(policy.check_condition.query);
+  }
   return texts;
 }
 
-std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
+std::string encode_relation_descriptor(const RelationDescriptor& descriptor,
+                                       bool includes_partition_properties) {
   proto::StoredRelation stored;
   stored.set_format_version(kDescriptorFormatVersion);
   stored.set_id(descriptor.id);
@@ -518,6 +659,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     stored_column.set_type_oid(get_type_oid(column.type.get_declared_type()));
     stored_column.set_type_definition(encode_type_definition(column.type.get_declared_type()));
     stored_column.set_type_modifier(column.type.typmod);
+    encode_acl(column.acl, stored_column);
     stored_column.set_collation(static_cast<uint32_t>(column.type.collation));
     stored_column.set_is_not_null(column.is_not_null);
     stored_column.set_default_expression(column.default_expression);
@@ -535,6 +677,7 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
     stored_check.set_expression(check.expression);
     stored_check.set_oid(check.oid);
     stored_check.set_is_validated(check.is_validated);
+    stored_check.set_partition_oid(check.partition_oid);
   }
   if (descriptor.is_hash_distributed()) {
     stored.set_distribution_column(descriptor.placement.distribution_column);
@@ -558,6 +701,8 @@ std::string encode_relation_descriptor(const RelationDescriptor& descriptor) {
   if (!descriptor.missing_values.empty())
     encode_row(descriptor.missing_values, *stored.mutable_missing_values());
   encode_entry_fields(descriptor, stored);
+  if (descriptor.partitioning)
+    encode_partition_fields(descriptor, includes_partition_properties, stored);
   encode_access_fields(descriptor, stored);
   return stored.SerializeAsString();
 }
@@ -597,14 +742,15 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
          .is_dropped = column.is_dropped(),
          .is_generated = column.is_generated(),
          .comment = column.comment()});
+    descriptor.columns.back().acl = decode_acl(column);
     descriptor.columns.back().type.collation = static_cast<Collation>(column.collation());
   }
   for (const uint32_t index : stored.primary_key()) {
     descriptor.primary_key.push_back(check_column_index(index, descriptor));
   }
   for (const auto& check : stored.check_constraints()) {
-    descriptor.check_constraints.push_back(
-        {check.name(), check.expression(), check.oid(), check.is_validated()});
+    descriptor.check_constraints.push_back({check.name(), check.expression(), check.oid(),
+                                            check.is_validated(), check.partition_oid()});
   }
   decode_entry_fields(stored, descriptor);
   descriptor.primary_key_index_id = stored.primary_key_index_id();
@@ -620,6 +766,7 @@ RelationDescriptor decode_relation_descriptor(std::string_view bytes) {
   }
   if (!stored.missing_values().empty())
     descriptor.missing_values = decode_row(stored.missing_values());
+  if (!stored.partitioning().empty()) decode_partition_fields(stored, descriptor);
   decode_access_fields(stored, descriptor);
   switch (stored.placement_case()) {
     case proto::StoredRelation::kShardId:

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "catalog/object_definitions.h"
+#include "catalog/partitioning.h"
 #include "catalog/privileges.h"
 #include "common/ids.h"
 #include "types/data_type.h"
@@ -36,13 +37,15 @@ struct ColumnDescriptor {
   // `default_expression` is that of GENERATED ALWAYS AS, over the other columns.
   bool is_generated = false;
   std::string comment{};
+  // The column privileges, which add to those of the relation.
+  Acl acl{};
 
   // Unlike the equality of DataType, this includes the version of the domain.
   bool operator==(const ColumnDescriptor& other) const {
     const auto tie_members = [](const ColumnDescriptor& column) {
       return std::tie(column.name, column.type, column.type.domain, column.is_not_null,
                       column.default_expression, column.is_escrow, column.identity,
-                      column.is_dropped, column.is_generated, column.comment);
+                      column.is_dropped, column.is_generated, column.comment, column.acl);
     };
     return tie_members(*this) == tie_members(other);
   }
@@ -55,6 +58,8 @@ struct CheckConstraint {
   uint32_t oid = 0;
   // False after NOT VALID.
   bool is_validated = true;
+  // The partition that has declared it, or 0 for the root. It applies to that subtree.
+  uint32_t partition_oid = 0;
 
   bool operator==(const CheckConstraint&) const = default;
 };
@@ -69,9 +74,11 @@ struct IndexKey {
   std::string expression;
   bool is_descending = false;
   bool has_nulls_first = false;
-  // As written, or empty. They have no effect, because strings compare by their bytes.
+  // As written, or empty. Only the operator class of an inverted index has an effect.
   std::string operator_class;
   std::string collation{};
+  // WITH && in an exclusion constraint. Its other keys have WITH =.
+  bool tests_overlap = false;
 
   bool operator==(const IndexKey&) const = default;
 };
@@ -107,6 +114,9 @@ struct IndexDescriptor {
   bool has_equal_nulls = false;
   // USING hash, which is stored like any other index.
   bool is_hash = false;
+  // USING gin, or with `is_gist` USING gist, which is stored alike. See sql/plan/inverted_tokens.h.
+  bool is_inverted = false;
+  bool is_gist = false;
   // WITH (global = true). See is_global_index.
   bool has_global_option = false;
   IndexState state = IndexState::kValid;
@@ -118,6 +128,10 @@ struct IndexDescriptor {
   bool has_outdated_entries = false;
   // The names and values of PostgreSQL's storage parameters, which have no effect.
   std::vector<std::pair<std::string, std::string>> storage_options{};
+  // EXCLUDE USING gist, which also has `is_unique` and `is_constraint`. No query reads it.
+  bool is_exclusion = false;
+  // As in CheckConstraint.
+  uint32_t partition_oid = 0;
 
   bool operator==(const IndexDescriptor&) const = default;
 
@@ -125,8 +139,13 @@ struct IndexDescriptor {
   [[nodiscard]] bool is_delete_only() const {
     return state == IndexState::kDeleteOnly || state == IndexState::kDroppingDeleteOnly;
   }
-  // A deferrable constraint lets a transaction store duplicates for a while.
-  [[nodiscard]] bool has_unique_entries() const { return is_unique && !is_deferrable(); }
+  // A transaction can store conflicting entries, which it verifies after the statement or later.
+  [[nodiscard]] bool is_verified_later() const { return is_deferrable() || is_exclusion; }
+  [[nodiscard]] bool has_unique_entries() const { return is_unique && !is_verified_later(); }
+  [[nodiscard]] std::optional<size_t> find_overlap_key() const {
+    const auto key = std::ranges::find(keys, true, &IndexKey::tests_overlap);
+    return key != keys.end() ? std::optional<size_t>(key - keys.begin()) : std::nullopt;
+  }
 };
 
 // The characters are those of pg_constraint.confdeltype, and are stored.
@@ -155,6 +174,8 @@ struct ForeignKey {
   uint32_t oid = 0;
   // The primary key or unique index of the referenced table on which it depends.
   uint32_t index_oid = 0;
+  // As in CheckConstraint.
+  uint32_t partition_oid = 0;
 
   bool operator==(const ForeignKey&) const = default;
 };
@@ -196,6 +217,8 @@ struct TriggerDescriptor {
   std::string new_table_name;
   bool is_constraint = false;
   ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
+  // As in CheckConstraint.
+  uint32_t partition_oid = 0;
 
   bool operator==(const TriggerDescriptor&) const = default;
 
@@ -207,6 +230,30 @@ struct TriggerDescriptor {
   [[nodiscard]] bool has_transition_table() const {
     return !old_table_name.empty() || !new_table_name.empty();
   }
+};
+
+// The characters are those of pg_policy.polcmd, and are stored.
+enum class PolicyCommand : char {
+  kAll = '*',
+  kSelect = 'r',
+  kInsert = 'a',
+  kUpdate = 'w',
+  kDelete = 'd',
+};
+
+// A row security policy. Each condition is stored like the query of a view, as
+// SELECT FROM table WHERE condition, which is empty if the clause is absent.
+struct PolicyDescriptor {
+  std::string name;
+  uint32_t oid = 0;
+  PolicyCommand command = PolicyCommand::kAll;
+  bool is_permissive = true;
+  // Can include kPublicRoleOid.
+  std::vector<uint32_t> role_oids{};
+  ViewDefinition using_condition{};
+  ViewDefinition check_condition{};
+
+  bool operator==(const PolicyDescriptor&) const = default;
 };
 
 // Where the rows of a relation are stored.
@@ -253,10 +300,13 @@ enum class RelationKind : uint8_t {
   kSchema = 5,
   kDatabase = 6,
   kRoutine = 7,
+  // The stored entry of a partition, which points to its root. Lookups return a kTable instead.
+  kPartition = 40,
   // The one entry that has all roles.
   kRoleList = 32,
-  // It has an empty `schema`.
+  // These two have an empty `schema`.
   kPublication = 33,
+  kSubscription = 34,
 };
 
 // The characters are those of pg_class.relreplident, and are stored.
@@ -350,6 +400,17 @@ struct RelationDescriptor {
   uint64_t verified_id_block = 0;
   // IndexDescriptor::storage_options of the primary key.
   std::vector<std::pair<std::string, std::string>> primary_key_options{};
+  // ENABLE and FORCE ROW LEVEL SECURITY.
+  bool has_row_security = false;
+  bool forces_row_security = false;
+  // Sorted by name.
+  std::vector<PolicyDescriptor> policies{};
+  // Set for a partitioned table and for its partitions: see partition_tables.h.
+  Partitioning partitioning{};
+  // Only the descriptors in plans have another one.
+  PartitionScope partition_scope = PartitionScope::kSubtree;
+  // The stored text of the defaults that differ from the parent's, by partition and column index.
+  std::map<std::pair<uint32_t, uint32_t>, std::string> partition_defaults{};
 
   bool operator==(const RelationDescriptor&) const = default;
 
@@ -363,6 +424,7 @@ struct RelationDescriptor {
     return stored != nullptr ? *stored : kEmptyDefinition;
   }
   [[nodiscard]] const ViewDefinition& get_view() const { return get_definition<ViewDefinition>(); }
+  [[nodiscard]] bool is_materialized_view() const { return get_view().is_materialized; }
   [[nodiscard]] const RoutineDefinition& get_routine() const {
     return get_definition<RoutineDefinition>();
   }
@@ -382,12 +444,34 @@ struct RelationDescriptor {
   }
   [[nodiscard]] TypeId get_defined_type() const { return get_definition<TypeEntry>().type; }
 
+  // The OID of the entry that stores the table, which is also that of its table locks.
+  [[nodiscard]] uint32_t get_root_oid() const {
+    return partitioning ? partitioning.get_root_oid() : oid;
+  }
+  [[nodiscard]] bool is_partition() const { return get_root_oid() != oid; }
+  // Whether PARTITION BY has created it.
+  [[nodiscard]] bool is_partitioned() const {
+    return partitioning && !partitioning.get_partition(oid).is_leaf();
+  }
+  // These three take the `partition_oid` of an index, a constraint or a trigger.
+  [[nodiscard]] uint32_t get_declaring_oid(uint32_t partition_oid) const {
+    return partition_oid != 0 ? partition_oid : get_root_oid();
+  }
+  // Whether the object applies to all rows of this table.
+  [[nodiscard]] bool is_covered(uint32_t partition_oid) const {
+    return partition_oid == 0 || !partitioning || partitioning.is_within(oid, partition_oid);
+  }
+  [[nodiscard]] bool is_inherited(uint32_t partition_oid) const {
+    return is_covered(partition_oid) && get_declaring_oid(partition_oid) != oid;
+  }
+
   [[nodiscard]] bool is_hash_distributed() const {
     return placement.kind == RelationPlacement::Kind::kHashDistributed;
   }
   // Whether the column's value determines where a row is stored.
   [[nodiscard]] bool is_key_column(uint32_t index) const {
     return std::ranges::count(primary_key, index) > 0 ||
+           (partitioning && partitioning.is_key_column(index)) ||
            (is_hash_distributed() && placement.distribution_column == index);
   }
   [[nodiscard]] std::optional<uint32_t> find_column(std::string_view column_name) const {
@@ -401,11 +485,12 @@ struct RelationDescriptor {
 // Returns the view's query, the bound body, and the expressions. None is empty.
 std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor);
 
-inline constexpr uint32_t kDescriptorFormatVersion = 5;
+inline constexpr uint32_t kDescriptorFormatVersion = 6;
 // That of release 0.4, which lacks only later fields.
 inline constexpr uint32_t kMinDescriptorFormatVersion = 4;
 
-std::string encode_relation_descriptor(const RelationDescriptor& descriptor);
+std::string encode_relation_descriptor(const RelationDescriptor& descriptor,
+                                       bool includes_partition_properties = true);
 // Throws SqlError XX001 if `bytes` is malformed or has another format version: see
 // legacy_descriptors.h.
 RelationDescriptor decode_relation_descriptor(std::string_view bytes);

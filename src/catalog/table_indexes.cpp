@@ -6,7 +6,8 @@ namespace tessera {
 namespace {
 
 bool has_key_column(const IndexDescriptor& index, uint32_t column) {
-  return std::ranges::count(index.keys, column, &IndexKey::column) > 0;
+  return std::ranges::any_of(
+      index.keys, [&](const IndexKey& key) { return key.column == column && !key.tests_overlap; });
 }
 
 }  // namespace
@@ -46,6 +47,22 @@ std::vector<IndexDescriptor> list_unverified_indexes(const RelationDescriptor& t
   return indexes;
 }
 
+std::string_view get_access_method_name(const IndexDescriptor& index) {
+  if (index.is_gist) return "gist";
+  return index.is_inverted ? "gin" : index.is_hash ? "hash" : "btree";
+}
+
+std::pair<std::string, std::string> get_inherited_name_parts(const RelationDescriptor& table,
+                                                             const IndexDescriptor& index) {
+  if (index.oid == table.primary_key_oid) return {"", "pkey"};
+  std::string columns;
+  for (const IndexKey& key : index.keys)
+    columns += (key.column ? table.columns[*key.column].name : "expr") + '_';
+  for (const uint32_t column : index.included_columns) columns += table.columns[column].name + '_';
+  columns.pop_back();
+  return {std::move(columns), get_name_suffix(index)};
+}
+
 void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id) {
   table.primary_key_index_id = allocate_id();
   for (IndexDescriptor& index : table.indexes) {
@@ -65,6 +82,8 @@ std::vector<RelationVersion> list_index_storage(const RelationDescriptor& table)
   if (has_global_primary_key(table)) {
     relations.push_back({table.primary_key_index_id, kValidIndexVersion});
   }
+  if (const RelationId id = table.partitioning.get_tree().attachment_id; id != 0)
+    relations.push_back({id, kValidIndexVersion});
   for (const IndexDescriptor& index : table.indexes) relations.push_back(get_index_storage(index));
   return relations;
 }
@@ -78,9 +97,10 @@ const IndexDescriptor* find_unique_index(const RelationDescriptor& table,
                                          std::span<const uint32_t> columns) {
   for (const IndexDescriptor& index : table.indexes) {
     if (index.has_unique_entries() && index.state == IndexState::kValid &&
-        index.predicate.empty() && index.keys.size() == columns.size() &&
-        std::ranges::all_of(columns,
-                            [&](uint32_t column) { return has_key_column(index, column); })) {
+        index.predicate.empty() && table.is_covered(index.partition_oid) &&
+        index.keys.size() == columns.size() && std::ranges::all_of(columns, [&](uint32_t column) {
+          return has_key_column(index, column);
+        })) {
       return &index;
     }
   }

@@ -24,6 +24,18 @@ IndexDescriptor make_primary_key_index(const RelationDescriptor& table);
 std::vector<IndexDescriptor> list_unverified_indexes(const RelationDescriptor& table,
                                                      uint64_t lost_id_block);
 
+// Returns pg_am.amname.
+std::string_view get_access_method_name(const IndexDescriptor& index);
+
+// Returns the end of the name that `index` gets by default.
+inline const char* get_name_suffix(const IndexDescriptor& index) {
+  return index.is_exclusion ? "excl" : index.is_constraint ? "key" : "idx";
+}
+
+// Returns the columns and the suffix in the name of a partition's copy of `index`.
+std::pair<std::string, std::string> get_inherited_name_parts(const RelationDescriptor& table,
+                                                             const IndexDescriptor& index);
+
 // Gives every index of `table` new, empty storage.
 void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id);
 RelationVersion get_index_storage(const IndexDescriptor& index);

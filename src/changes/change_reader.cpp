@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "changes/shard_changes.h"
 #include "common/shared_memory_pool.h"
 #include "runtime/task_group.h"
 #include "transaction/peer_groups.h"
@@ -14,13 +15,51 @@ constexpr size_t kMinLoopBatchSize = size_t{32} << 10;
 // A response is held as a message, as parsed changes and as the consumer's output.
 constexpr size_t kResponseCopyCount = 3;
 constexpr size_t kPageReservationSize = kResponseCopyCount << 20;
+// Within a known span, a loop can return this many times its share, up to that part of the batch.
+constexpr size_t kMaxLoopSkew = 4;
+// The span aims at this part of the busiest loop's limit, and grows by at most this factor.
+constexpr double kTargetLoopFill = 0.75;
+constexpr double kMaxSpanGrowth = 4;
+constexpr uint64_t kMinBatchSpan = Duration(1ms).count();
+constexpr uint64_t kMaxBatchSpan = Duration(1h).count();
 constexpr Duration kChangeRequestTimeout = 10s;
 constexpr Duration kChangeRetryInterval = 50ms;
+
+template <typename Response>
+size_t estimate_response_size(const Response& response) {
+  return response.ByteSizeLong() + response.changes_size() * sizeof(proto::RowChange);
+}
 
 // Includes a copy of the rows in the consumer's output.
 template <typename Response>
 size_t estimate_response_memory(const Response& response) {
-  return 2 * (response.ByteSizeLong() + response.changes_size() * sizeof(proto::RowChange));
+  return 2 * estimate_response_size(response);
+}
+
+// Returns the span that would have filled `batch_size`, or most of `loop_size` for the largest
+// response. It is 0 without changes. The time before the first change does not count.
+uint64_t compute_next_span(std::span<const proto::ChangeBatch> responses, Timestamp end_timestamp,
+                           size_t batch_size, size_t loop_size) {
+  Timestamp start_timestamp = end_timestamp;
+  for (const proto::ChangeBatch& response : responses)
+    start_timestamp = std::min(start_timestamp, response.changes(0).commit_timestamp());
+  if (start_timestamp == end_timestamp || end_timestamp - start_timestamp > kMaxBatchSpan) return 0;
+  const auto span = static_cast<double>(end_timestamp - start_timestamp);
+  double total_rate = 0;
+  double max_rate = 0;
+  for (const proto::ChangeBatch& response : responses) {
+    const size_t size =
+        std::max(estimate_response_size(response), response.changes_size() * kMinChangeSize);
+    // A response can extend beyond the batch.
+    const double rate =
+        static_cast<double>(size) / static_cast<double>(response.end_timestamp() - start_timestamp);
+    total_rate += rate;
+    max_rate = std::max(max_rate, rate);
+  }
+  return std::max(kMinBatchSpan,
+                  static_cast<uint64_t>(
+                      std::min({kMaxSpanGrowth * span, static_cast<double>(batch_size) / total_rate,
+                                kTargetLoopFill * static_cast<double>(loop_size) / max_rate})));
 }
 
 // See ChangeFilter.splits_updates.
@@ -49,12 +88,49 @@ std::vector<proto::RowChange> sort_changes(std::vector<proto::RowChange*> change
   return sorted;
 }
 
-}  // namespace
-
-Task<> ChangeReader::wait_before_retry(const SqlError& error) {
+// Throws `error` unless it is transient.
+void check_transient_error(const SqlError& error) {
   if (error.sqlstate != SqlState::kSerializationFailure &&
       error.sqlstate != SqlState::kConnectionFailure)
     throw SqlError(error);
+}
+
+// Sends `request` to the peer of each group, with the shards of that group.
+template <typename Response, typename Request, typename Groups>
+Task<std::vector<RpcResult<Response>>> call_groups(EventLoop& loop, const Groups& groups,
+                                                   Request& request) {
+  std::vector<RpcResult<Response>> results(groups.size());
+  TaskGroup calls(loop);
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const auto& [peer, shard_ids] = groups[index];
+    request.mutable_shard_ids()->Assign(shard_ids.begin(), shard_ids.end());
+    calls.start_task(peer->template call_method<Response>(request, kChangeRequestTimeout),
+                     results[index]);
+  }
+  co_await calls.wait_for_tasks();
+  co_return results;
+}
+
+}  // namespace
+
+Task<std::vector<ShardId>> find_nonempty_shards(EventLoop& loop, ClusterView& view,
+                                                proto::NonemptyShardRequest request) {
+  const std::vector<ShardId> asked_ids(request.shard_ids().begin(), request.shard_ids().end());
+  const auto groups = std::move(group_by_primary(view, asked_ids).get_groups());
+  const auto results = co_await call_groups<proto::NonemptyShards>(loop, groups, request);
+  std::vector<ShardId> shard_ids;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (results[index].error) {
+      std::ranges::copy(groups[index].second, std::back_inserter(shard_ids));
+    } else {
+      std::ranges::copy(results[index].response.shard_ids(), std::back_inserter(shard_ids));
+    }
+  }
+  std::ranges::sort(shard_ids);
+  co_return shard_ids;
+}
+
+Task<> ChangeReader::wait_before_retry() {
   co_await loop_.sleep_for(kChangeRetryInterval);
   co_await handle_wait_();
 }
@@ -62,11 +138,32 @@ Task<> ChangeReader::wait_before_retry(const SqlError& error) {
 Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp last,
                                                    const proto::ChangeFilter& filter,
                                                    std::vector<ShardId> shard_ids) {
+  return collect_batch(first, last, filter, std::move(shard_ids), /*can_wait=*/true);
+}
+
+Task<std::optional<ChangeReader::Batch>> ChangeReader::try_read_batch(
+    Timestamp first, Timestamp last, const proto::ChangeFilter& filter,
+    std::vector<ShardId> shard_ids) {
+  try {
+    Batch batch =
+        co_await collect_batch(first, last, filter, std::move(shard_ids), /*can_wait=*/false);
+    if (batch.end_timestamp == first) co_return std::nullopt;
+    co_return batch;
+  } catch (const SqlError&) {
+    co_return std::nullopt;
+  }
+}
+
+Task<ChangeReader::Batch> ChangeReader::collect_batch(Timestamp first, Timestamp last,
+                                                      const proto::ChangeFilter& filter,
+                                                      std::vector<ShardId> shard_ids,
+                                                      bool can_wait) {
+  const bool has_span = batch_span_ != 0 && first != last;
   proto::ChangeBatchRequest request;
   request.set_first_timestamp(first);
-  request.set_last_timestamp(last);
+  request.set_last_timestamp(has_span ? std::min(last, first + batch_span_ - 1) : last);
   *request.mutable_filter() = filter;
-  Timestamp end_timestamp = last + 1;
+  Timestamp end_timestamp = request.last_timestamp() + 1;
   auto charge = std::make_unique<PoolCharge>(memory_pool_);
   // Many streams can read at once. Together, they leave half of the pool to statements.
   size_t batch_size = batch_size_;
@@ -77,28 +174,31 @@ Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp la
   std::vector<proto::ChangeBatch> responses;
   for (std::vector<ShardId> missing_ids = std::move(shard_ids); !missing_ids.empty();) {
     auto groups = std::move(group_by_primary(view_, std::exchange(missing_ids, {})).get_groups());
-    if (responses.empty())
-      request.set_max_byte_count(std::max(batch_size / groups.size(), kMinLoopBatchSize));
-    std::vector<RpcResult<proto::ChangeBatch>> results(groups.size());
-    TaskGroup calls(loop_);
-    for (size_t index = 0; index < groups.size(); ++index) {
-      const auto& [peer, group] = groups[index];
-      request.mutable_shard_ids()->Assign(group.begin(), group.end());
-      calls.start_task(peer->call_method<proto::ChangeBatch>(request, kChangeRequestTimeout),
-                       results[index]);
+    if (request.max_byte_count() == 0) {
+      const size_t share = batch_size / groups.size();
+      const size_t skewed_share = std::min(kMaxLoopSkew * share, batch_size / kMaxLoopSkew);
+      request.set_max_byte_count(std::max({share, has_span ? skewed_share : 0, kMinLoopBatchSize}));
     }
-    co_await calls.wait_for_tasks();
-    const SqlError* error = nullptr;
+    auto results = co_await call_groups<proto::ChangeBatch>(loop_, groups, request);
     for (size_t index = 0; index < groups.size(); ++index) {
       if (results[index].error) {
-        error = results[index].error.get();
+        check_transient_error(*results[index].error);
         std::ranges::copy(groups[index].second, std::back_inserter(missing_ids));
       } else {
         end_timestamp = std::min(end_timestamp, results[index].response.end_timestamp());
-        responses.push_back(std::move(results[index].response));
+        std::ranges::copy(results[index].response.unavailable_shard_ids(),
+                          std::back_inserter(missing_ids));
+        if (!results[index].response.changes().empty())
+          responses.push_back(std::move(results[index].response));
       }
     }
-    if (error != nullptr) co_await wait_before_retry(*error);
+    if (missing_ids.empty()) break;
+    if (!can_wait) throw SqlError(SqlState::kSerializationFailure, "a shard is unavailable");
+    co_await wait_before_retry();
+  }
+  // A batch that reaches `last` can be arbitrarily short.
+  if (end_timestamp > first && end_timestamp <= last) {
+    batch_span_ = compute_next_span(responses, end_timestamp, batch_size, request.max_byte_count());
   }
   std::vector<proto::RowChange*> changes;
   size_t byte_count = 0;
@@ -113,6 +213,7 @@ Task<ChangeReader::Batch> ChangeReader::read_batch(Timestamp first, Timestamp la
     charge->set_size(byte_count);
   } catch (const SqlError&) {
     batch_size_ = std::max(batch_size_ / 4, kMinLoopBatchSize);
+    batch_span_ = 0;
     co_return Batch{{}, first};
   }
   batch_size_ = std::min(batch_size_ + kMinLoopBatchSize, kMaxBatchSize);
@@ -144,6 +245,11 @@ Task<> ChangeReader::read_transaction(Timestamp timestamp, const proto::ChangeFi
 
 Task<> ChangeReader::read_relation(Timestamp timestamp, RelationId id,
                                    std::vector<ShardId> shard_ids, Consumer consume) {
+  proto::NonemptyShardRequest search;
+  search.mutable_shard_ids()->Assign(shard_ids.begin(), shard_ids.end());
+  search.set_timestamp(timestamp);
+  search.add_relation_ids(id);
+  shard_ids = co_await find_nonempty_shards(loop_, view_, std::move(search));
   proto::ChangePageRequest request;
   request.set_timestamp(timestamp);
   request.set_scanned_relation_id(id);
@@ -164,7 +270,8 @@ Task<> ChangeReader::read_pages(proto::ChangePageRequest request, ShardId shard_
     auto result = co_await view_.get_primary_peer(shard_id).call_method<proto::ChangePage>(
         request, kChangeRequestTimeout);
     if (result.error) {
-      co_await wait_before_retry(*result.error);
+      check_transient_error(*result.error);
+      co_await wait_before_retry();
       continue;
     }
     charge.set_size(estimate_response_memory(result.response));

@@ -57,6 +57,8 @@ void register_change_service(RpcNode& rpc_node, ClusterView& view, ShardSet& sha
       });
   register_change_reader<proto::ChangeBatchRequest>(rpc_node, shards);
   register_change_reader<proto::ChangePageRequest>(rpc_node, shards);
+  register_change_reader<proto::RowExportRequest>(rpc_node, shards);
+  register_change_reader<proto::NonemptyShardRequest>(rpc_node, shards);
   rpc_node.register_handler<proto::ChangeRetentionRequest>(
       [&, lag_clock = std::make_shared<SlotLagClock>()](
           const proto::ChangeRetentionRequest& request, RpcCaller caller) {

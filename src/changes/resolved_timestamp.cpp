@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kResolutionInterval = 100ms;
 constexpr Duration kResolutionTimeout = 1s;
+constexpr size_t kMaxClockSampleCount = 10min / kResolutionInterval;
 
 }  // namespace
 
@@ -21,22 +22,36 @@ Timestamp ResolvedTimestampTracker::get_timestamp(std::span<const ShardId> shard
 }
 
 Task<> ResolvedTimestampTracker::wait_for_advance() {
-  const TimePoint now = loop_.get_time();
-  polling_deadline_ = now + kResolutionTimeout;
+  continue_polling();
+  co_await advanced_.wait_for_notification(loop_, loop_.get_time() + 2 * kResolutionInterval);
+}
+
+void ResolvedTimestampTracker::continue_polling() {
+  polling_deadline_ = loop_.get_time() + kResolutionTimeout;
   if (!std::exchange(is_polling_, true)) loop_.spawn_task(run_rounds());
-  co_await advanced_.wait_for_notification(loop_, now + 2 * kResolutionInterval);
 }
 
 Task<> ResolvedTimestampTracker::run_rounds() {
   shard_timestamps_.resize(view_.get_shard_count());
   while (loop_.get_time() < polling_deadline_) {
+    // Under time leases, commit timestamps follow real time between the samples.
+    const auto snapshot = snapshot_clock_.try_take_snapshot(/*min_timestamp=*/0);
+    const uint64_t wall_time = loop_.get_wall_time();
     auto groups = group_by_primary(view_, list_all_shards(view_));
     for (auto& [peer, shard_ids] : groups.get_groups()) send_request(*peer, std::move(shard_ids));
     co_await loop_.sleep_for(kResolutionInterval);
     // A call to a former primary can remain pending after its successor has answered.
     publish_timestamp();
+    add_sample(snapshot ? snapshot->timestamp : max_clock_, wall_time);
   }
   is_polling_ = false;
+}
+
+void ResolvedTimestampTracker::add_sample(Timestamp timestamp, uint64_t wall_time) {
+  if (timestamp <= get_sampled_timestamp()) return;
+  if (samples_.size() == kMaxClockSampleCount) samples_.pop_front();
+  samples_.emplace_back().set_timestamp(timestamp);
+  samples_.back().set_wall_time(wall_time);
 }
 
 void ResolvedTimestampTracker::send_request(RpcPeer& peer, std::vector<ShardId> shard_ids) {

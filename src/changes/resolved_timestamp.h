@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <span>
 #include <vector>
 
 #include "changes/change_messages.pb.h"
 #include "metadata/cluster_view.h"
+#include "metadata/time/snapshot_clock.h"
 #include "runtime/wait_queue.h"
 
 namespace tessera {
@@ -15,7 +17,8 @@ namespace tessera {
 // other shards.
 class ResolvedTimestampTracker {
  public:
-  ResolvedTimestampTracker(EventLoop& loop, ClusterView& view) : loop_(loop), view_(view) {}
+  ResolvedTimestampTracker(EventLoop& loop, ClusterView& view, SnapshotClock& snapshot_clock)
+      : loop_(loop), view_(view), snapshot_clock_(snapshot_clock) {}
 
   // Never decreases. 0 until every shard has answered.
   [[nodiscard]] Timestamp get_timestamp() const { return timestamp_; }
@@ -25,20 +28,31 @@ class ResolvedTimestampTracker {
   [[nodiscard]] Timestamp get_max_clock() const { return max_clock_; }
   // Returns when the timestamp of any shard has advanced, or after 200 ms.
   Task<> wait_for_advance();
+  // Keeps the rounds going for a second, as a wait does.
+  void continue_polling();
+  // Returns one sample of this process's wall clock for each recent round, with rising timestamps.
+  [[nodiscard]] const std::deque<proto::ClockSample>& get_samples() const { return samples_; }
+  // Returns the last of those timestamps, or 0.
+  [[nodiscard]] Timestamp get_sampled_timestamp() const {
+    return samples_.empty() ? 0 : samples_.back().timestamp();
+  }
 
  private:
   Task<> run_rounds();
   void send_request(RpcPeer& peer, std::vector<ShardId> shard_ids);
   void publish_timestamp();
+  void add_sample(Timestamp timestamp, uint64_t wall_time);
 
   EventLoop& loop_;
   ClusterView& view_;
+  SnapshotClock& snapshot_clock_;
   // Indexed by ShardId. A shard that does not answer keeps its value.
   std::vector<Timestamp> shard_timestamps_;
   // Its copy from the end of the last round.
   std::vector<Timestamp> published_timestamps_;
   Timestamp timestamp_ = 0;
   Timestamp max_clock_ = 0;
+  std::deque<proto::ClockSample> samples_;
   size_t pending_call_count_ = 0;
   TimePoint polling_deadline_;
   bool is_polling_ = false;

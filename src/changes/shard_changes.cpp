@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "changes/row_block.h"
 #include "changes/shard_resolution.h"
 #include "common/check.h"
 #include "common/pool_charge.h"
@@ -9,18 +10,34 @@
 #include "storage/transaction_memory.h"
 #include "storage/version_reader.h"
 #include "transaction/participant/state/row_write_codec.h"
-#include "transaction/time_slice.h"
 
 namespace tessera {
 namespace {
 
 constexpr size_t kChangePageKeyCount = 4096;
 constexpr size_t kChangePageSize = size_t{1} << 20;
+// Bounds the duration of an export that finds few rows.
+constexpr size_t kMaxExportScanCount = 256;
 // The approximate memory of a RowChange without its rows.
 constexpr size_t kChangeOverhead = 128;
-// A throttled stream would fall behind whenever the loop is busy, which is when it has the most
-// changes.
-constexpr TimeSlice::Mode kChangeReadMode = TimeSlice::Mode::kUnthrottled;
+constexpr Duration kChangeSliceLength = 500us;
+
+// A throttled stream, or one with the slices of a TimeSlice, would fall behind whenever the loop is
+// busy, which is when it has the most changes.
+class ChangeSlice {
+ public:
+  explicit ChangeSlice(EventLoop& loop) : loop_(loop) {}
+
+  Task<> yield_if_expired() {
+    if (loop_.get_time() < start_time_ + kChangeSliceLength) co_return;
+    co_await loop_.yield_thread();
+    start_time_ = loop_.get_time();
+  }
+
+ private:
+  EventLoop& loop_;
+  TimePoint start_time_ = loop_.get_time();
+};
 
 using RowChanges = google::protobuf::RepeatedPtrField<proto::RowChange>;
 using RelationFilter = absl::flat_hash_map<RelationId, const proto::ChangeFilter::Relation*>;
@@ -107,15 +124,26 @@ class ShardChangeReader {
     co_return resume_key;
   }
 
+  // Like MvccStore::scan_rows.
+  Task<std::optional<std::string>> scan_rows(RelationId id, KeyRange range, Timestamp snapshot,
+                                             RowBuffer& rows,
+                                             size_t max_row_count = kChangePageKeyCount) {
+    auto resume_key =
+        co_await store_.scan_uncached_rows({id, shard_id_}, range, snapshot, max_row_count, rows);
+    check_last_read();
+    co_return resume_key;
+  }
+
   Task<std::optional<std::string>> scan_relation(RelationId id, KeyRange range,
                                                  RowChanges& changes) {
     RowBuffer rows;
-    auto resume_key = co_await store_.scan_uncached_rows(
-        {id, shard_id_}, range, last_timestamp_ - 1, kChangePageKeyCount, rows);
-    check_last_read();
+    // The rows of a load are below the commit timestamp, and the other writes are in the index.
+    auto resume_key = co_await scan_rows(id, std::move(range), last_timestamp_ - 1, rows);
     for (size_t index = 0; index < rows.get_row_count(); ++index) {
-      add_change(proto::RowChange::INSERTION, {last_timestamp_, id}, changes)
-          .set_new_row(std::string(rows.get_value(index)));
+      proto::RowChange& change =
+          add_change(proto::RowChange::INSERTION, {last_timestamp_, id}, changes);
+      change.set_row_key(std::string(rows.get_key(index)));
+      change.set_new_row(std::string(rows.get_value(index)));
     }
     co_return resume_key;
   }
@@ -130,6 +158,14 @@ class ShardChangeReader {
     }
     const std::string stored_value = co_await read_stored_value(key, key.commit_timestamp);
     const DecodedVersion version = decode_version(stored_value);
+    if (filter.is_physical()) {
+      proto::RowChange& change = add_change(
+          version.payload ? proto::RowChange::INSERTION : proto::RowChange::DELETION, key, changes);
+      change.set_shard_id(shard_id_);
+      change.set_row_key(std::string(key.row_key));
+      if (version.payload) change.set_new_row(std::string(*version.payload));
+      co_return kChangeOverhead + key.row_key.size() + stored_value.size();
+    }
     NetEffect effect{version.header.kind, version.payload};
     proto::WriteHistory history;
     if (filter.first_definition_count() != 0 || filter.has_end_definition_count()) {
@@ -144,9 +180,11 @@ class ShardChangeReader {
       change = &add_change(is_update ? proto::RowChange::UPDATE : proto::RowChange::INSERTION, key,
                            changes);
       change->set_new_row(std::string(*effect.new_row));
+      if (filter.needs_row_keys()) change->set_row_key(std::string(key.row_key));
     }
     if (VersionHeader{effect.kind}.ends_prior_row(/*is_tombstone=*/!effect.new_row)) {
       change = &add_change(proto::RowChange::DELETION, key, changes);
+      if (filter.needs_row_keys()) change->set_row_key(std::string(key.row_key));
     } else if (!is_update || !(filter.needs_old_rows() || filter.splits_updates())) {
       co_return new_byte_count;
     }
@@ -196,15 +234,16 @@ class ShardChangeReader {
     co_return std::string(decode_version(stored_value).header.successor_key.value_or(""));
   }
 
+  // Without that index, the shard does not keep the rows of dropped relations either.
   void check_change_index() const {
-    if (primary_->get_relation(kChangeIndexId).version == 0 ||
-        primary_->get_relation(kChangeIndexId).creation_timestamp >= first_timestamp_) {
+    if (const auto& index = primary_->get_relation(kChangeIndexId);
+        index.version == 0 || index.creation_timestamp >= first_timestamp_) {
       throw SqlError(SqlState::kSnapshotTooOld, "shard {} has no change index for timestamp {}",
                      shard_id_, first_timestamp_);
     }
   }
 
-  // A move, a compaction or the end of the last slot can have removed entries during the read.
+  // A move, a compaction or the drop of the last slot can have removed entries during the read.
   void check_last_read() const {
     if (primary_->is_stopped()) throw make_unavailable_error(shard_id_);
     check_change_index();
@@ -223,7 +262,7 @@ class ShardChangeReader {
 class ChangeBatchBuilder {
  public:
   ChangeBatchBuilder(EventLoop& loop, const proto::ChangeBatchRequest& request)
-      : request_(request), time_slice_(loop, kChangeReadMode) {}
+      : request_(request), time_slice_(loop) {}
 
   // `reader` must outlive this object.
   Task<> add_shard(ShardChangeReader& reader) {
@@ -245,6 +284,10 @@ class ChangeBatchBuilder {
     end_timestamp_ = decode_change_key(range.start).commit_timestamp;
   }
 
+  void remove_shard(const ShardChangeReader& reader) {
+    absl::erase_if(entries_, [&](const auto& entry) { return entry.second.reader == &reader; });
+  }
+
   Task<proto::ChangeBatch> read_batch(PoolCharge& charge) {
     proto::ChangeBatch batch;
     RowChanges& changes = *batch.mutable_changes();
@@ -254,8 +297,17 @@ class ChangeBatchBuilder {
       if (byte_count >= request_.max_byte_count())
         end_timestamp_ = std::min(end_timestamp_, timestamp);
       if (timestamp >= end_timestamp_) break;
-      byte_count += co_await reader->read_version({timestamp, relation_id, row_key},
-                                                  *filter_.at(relation_id), changes);
+      try {
+        byte_count += co_await reader->read_version({timestamp, relation_id, row_key},
+                                                    *filter_.at(relation_id), changes);
+      } catch (const SqlError& error) {
+        // The shard has moved, and the earlier changes are complete.
+        if (error.sqlstate != SqlState::kSerializationFailure ||
+            timestamp == request_.first_timestamp())
+          throw;
+        end_timestamp_ = timestamp;
+        break;
+      }
       // Large rows are read in pages, so that a coordinator does not get one from each loop at
       // once.
       if (byte_count > request_.max_byte_count() + kChangePageSize) {
@@ -288,8 +340,8 @@ class ChangeBatchBuilder {
   }
 
   const proto::ChangeBatchRequest& request_;
-  const size_t max_key_count_ = request_.max_byte_count() / (2 * kChangeOverhead) + 1;
-  TimeSlice time_slice_;
+  const size_t max_key_count_ = request_.max_byte_count() / kMinChangeSize + 1;
+  ChangeSlice time_slice_;
   const RelationFilter filter_ = decode_filter(request_.filter());
   Timestamp end_timestamp_ = request_.last_timestamp() + 1;
   absl::btree_multimap<Timestamp, Entry> entries_;
@@ -303,7 +355,7 @@ Task<std::optional<std::string>> read_indexed_page(EventLoop& loop, ShardChangeR
   range.start = std::max(range.start, request.start_key());
   RowBuffer keys;
   auto resume_key = co_await reader.scan_index(std::move(range), kChangePageKeyCount, keys);
-  TimeSlice time_slice(loop, kChangeReadMode);
+  ChangeSlice time_slice(loop);
   for (size_t index = 0, byte_count = 0; index < keys.get_row_count(); ++index) {
     if (byte_count >= kChangePageSize) co_return std::string(keys.get_key(index));
     const ChangeKey key = decode_change_key(keys.get_key(index));
@@ -322,18 +374,53 @@ Task<proto::ChangeBatch> read_changes(ShardSet& shards, const proto::ChangeBatch
   std::deque<ShardChangeReader> readers;
   ChangeBatchBuilder builder(loop, request);
   TimePoint response_time = loop.get_time();
+  // During a rebalance, some shard of a loop is changing its primary most of the time.
+  std::vector<ShardId> unavailable_ids;
   for (const ShardId shard_id : request.shard_ids()) {
-    ShardChangeReader& reader =
-        readers.emplace_back(shards, shard_id, request.first_timestamp(), request.last_timestamp());
-    if (!reader.can_have_changes()) continue;
-    response_time = std::max(response_time, loop.get_time() + reader.get_response_delay());
-    co_await builder.add_shard(reader);
+    ShardChangeReader* reader = nullptr;
+    try {
+      reader = &readers.emplace_back(shards, shard_id, request.first_timestamp(),
+                                     request.last_timestamp());
+      if (!reader->can_have_changes()) continue;
+      response_time = std::max(response_time, loop.get_time() + reader->get_response_delay());
+      co_await builder.add_shard(*reader);
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kSerializationFailure) throw;
+      if (reader != nullptr) builder.remove_shard(*reader);
+      unavailable_ids.push_back(shard_id);
+    }
   }
   PoolCharge charge = create_response_charge(shards);
   proto::ChangeBatch batch = co_await builder.read_batch(charge);
+  batch.mutable_unavailable_shard_ids()->Assign(unavailable_ids.begin(), unavailable_ids.end());
   if (const TimePoint now = loop.get_time(); now < response_time)
     co_await loop.sleep_for(response_time - now);
   co_return batch;
+}
+
+Task<proto::NonemptyShards> read_changes(ShardSet& shards,
+                                         const proto::NonemptyShardRequest& request) {
+  proto::NonemptyShards result;
+  ChangeSlice time_slice(shards.get_environment().loop);
+  for (const ShardId shard_id : request.shard_ids()) {
+    bool is_empty = true;
+    try {
+      ShardChangeReader reader(shards, shard_id, request.timestamp(), request.timestamp());
+      for (const RelationId id : request.relation_ids()) {
+        RowBuffer rows;
+        const auto resume_key =
+            co_await reader.scan_rows(id, {}, request.timestamp(), rows, /*max_row_count=*/1);
+        is_empty = !resume_key && rows.get_row_count() == 0;
+        co_await time_slice.yield_if_expired();
+        if (!is_empty) break;
+      }
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kSerializationFailure) throw;
+      is_empty = false;
+    }
+    if (!is_empty) result.add_shard_ids(shard_id);
+  }
+  co_return result;
 }
 
 Task<proto::ChangePage> read_changes(ShardSet& shards, const proto::ChangePageRequest& request) {
@@ -352,6 +439,38 @@ Task<proto::ChangePage> read_changes(ShardSet& shards, const proto::ChangePageRe
   charge.grow_to(page.ByteSizeLong() + changes.size() * kChangeOverhead);
   if (delay > Duration::zero()) co_await loop.sleep_for(delay);
   co_return page;
+}
+
+Task<proto::RowExport> read_changes(ShardSet& shards, const proto::RowExportRequest& request) {
+  EventLoop& loop = shards.get_environment().loop;
+  ShardChangeReader reader(shards, request.shard_id(), request.timestamp(), request.timestamp());
+  PoolCharge charge = create_response_charge(shards);
+  std::deque<std::pair<RelationId, RowBuffer>> scans;
+  proto::RowExport result;
+  result.set_resume_key(request.start_key());
+  size_t byte_count = 0;
+  for (int index = 0; index < request.relation_ids_size() && byte_count < kChangePageSize &&
+                      scans.size() < kMaxExportScanCount;) {
+    auto& [id, rows] = scans.emplace_back(request.relation_ids(index), RowBuffer());
+    const auto resume_key =
+        co_await reader.scan_rows(id, {.start = result.resume_key()}, request.timestamp(), rows);
+    result.set_resume_key(resume_key.value_or(""));
+    if (!resume_key) result.set_finished_count(++index);
+    byte_count += rows.get_byte_count();
+    // The rows exist as scanned, as a block and compressed.
+    charge.grow_to(3 * byte_count);
+  }
+  if (byte_count == 0) co_return result;
+  co_await loop.run_blocking(BlockingPool::kBackground, [&] {
+    RowBlockWriter writer;
+    for (const auto& [id, rows] : scans) {
+      for (size_t index = 0; index < rows.get_row_count(); ++index)
+        writer.append_row({id, request.shard_id(), 0, rows.get_key(index), rows.get_value(index)});
+    }
+    result.set_byte_count(writer.get_size());
+    result.set_block(compress_row_block(writer.take_block()));
+  });
+  co_return result;
 }
 
 }  // namespace tessera

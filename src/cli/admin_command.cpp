@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -31,6 +32,7 @@ struct AdminArguments {
   ControllerEndpoints controllers{.cluster_name = NodeOptions().cluster_name};
   int64_t shard_id = 0;
   std::string node_name;
+  int replica_count = 0;
   bool is_dry_run = false;
   uint32_t timeout_seconds = 3600;
 };
@@ -59,6 +61,8 @@ class ProgressBar {
     const proto::AdminOperation& operation = response.operation();
     if (request_kind_ == AdminRequest::ABANDON_WORKER)
       return "Waiting for the worker's leases to expire";
+    if (request_kind_ == AdminRequest::FINALIZE_UPGRADE)
+      return "Waiting for every worker to save the new version";
     if (operation.move_count() == 0) return "Waiting for an earlier operation";
     double fraction = static_cast<double>(operation.finished_move_count()) / operation.move_count();
     std::string text =
@@ -114,6 +118,7 @@ AdminResponse send_request(const AdminArguments& arguments, AdminRequest::Kind k
   request.set_kind(kind);
   request.set_shard_id(arguments.shard_id);
   request.set_node_name(arguments.node_name);
+  request.set_replica_count(arguments.replica_count);
 
   ProgressBar progress_bar(request.kind());
   AdminResponse response;
@@ -161,6 +166,15 @@ void forget_local_node(const AdminArguments& arguments) {
   save_layout(layout);
 }
 
+void record_local_replica_count(const AdminArguments& arguments) {
+  const OpenFile lock = lock_data_directory(arguments.data_directory);
+  ClusterLayout layout = load_layout(arguments.data_directory);
+  layout.replica_count = arguments.replica_count;
+  // A controller refuses flags that could not create a cluster.
+  layout.initial_worker_count = std::max(layout.initial_worker_count, layout.replica_count);
+  save_layout(layout);
+}
+
 void run_command(const AdminArguments& arguments, AdminRequest::Kind kind) {
   if (arguments.is_dry_run) kind = AdminRequest::PLAN_REBALANCE;
   const AdminResponse response = send_request(arguments, kind);
@@ -185,6 +199,10 @@ void run_command(const AdminArguments& arguments, AdminRequest::Kind kind) {
     case AdminRequest::REMOVE_NODE:
       fmt::print("Removed {}.\n", arguments.node_name);
       if (!arguments.data_directory.empty()) forget_local_node(arguments);
+      break;
+    case AdminRequest::SET_REPLICA_COUNT:
+      fmt::print("Every shard has {} replicas.\n", arguments.replica_count);
+      if (!arguments.data_directory.empty()) record_local_replica_count(arguments);
       break;
     case AdminRequest::PAUSE_BALANCING:
       fmt::print("Automatic balancing is paused.\n");
@@ -212,8 +230,28 @@ void run_wait_command(const AdminArguments& arguments) {
 
 }  // namespace
 
+void finalize_upgrade(const ControllerEndpoints& controllers) {
+  // The leader knows the versions of the workers and coordinators, but not those of its standbys.
+  std::multimap<uint32_t, std::string> addresses_by_version;
+  for (const std::string& address : controllers.addresses) {
+    const auto result = call_controller(controllers, address);
+    if (result.status == RpcStatus::kOk)
+      addresses_by_version.emplace(result.response.max_cluster_version(), address);
+  }
+  for (const auto& [version, address] : addresses_by_version) {
+    if (version == addresses_by_version.rbegin()->first) break;
+    throw std::runtime_error(fmt::format(
+        "cannot raise the cluster version to {}: the controller at {} has an older binary",
+        addresses_by_version.rbegin()->first, address));
+  }
+  fmt::print(
+      "The cluster version is {}.\n",
+      send_request({.controllers = controllers}, AdminRequest::FINALIZE_UPGRADE).cluster_version());
+}
+
 void add_admin_command(CLI::App& app) {
-  CLI::App* admin = app.add_subcommand("admin", "Move shards, and drain or remove nodes");
+  CLI::App* admin =
+      app.add_subcommand("admin", "Move shards, drain or remove nodes, and finalize upgrades");
   admin->require_subcommand(1);
   const auto arguments = std::make_shared<AdminArguments>();
   const auto add_subcommand = [&](const std::string& name, const std::string& help) {
@@ -258,12 +296,18 @@ void add_admin_command(CLI::App& app) {
   }
   add_command("rebalance", "Even out the size and load of the workers", AdminRequest::REBALANCE)
       ->add_flag("--plan", arguments->is_dry_run, "Only print the moves");
+  add_command("set-replicas", "Change the number of replicas of every shard",
+              AdminRequest::SET_REPLICA_COUNT)
+      ->add_option("count", arguments->replica_count, "Replicas per shard")
+      ->required();
   add_command("pause-balancing", "Stop automatic balancing", AdminRequest::PAUSE_BALANCING);
   add_command("resume-balancing", "Resume automatic balancing", AdminRequest::RESUME_BALANCING);
   add_command("moves", "List the running and recent moves", AdminRequest::LIST_MOVES);
   add_command("cancel", "Cancel the move of a shard", AdminRequest::CANCEL_MOVE);
   add_command("cancel-all", "Cancel the moves of all `move` and `rebalance` commands",
               AdminRequest::CANCEL_ALL_MOVES);
+  add_subcommand("finalize-upgrade", "Activate the new formats, which excludes the old binary")
+      ->callback([arguments] { finalize_upgrade(resolve_controllers(*arguments).controllers); });
   add_subcommand("wait", "Wait until every replica has caught up, so that a worker can be stopped")
       ->callback([arguments] { run_wait_command(resolve_controllers(*arguments)); })
       ->add_option("--timeout", arguments->timeout_seconds, "Seconds to wait")

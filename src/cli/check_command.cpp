@@ -1,5 +1,6 @@
 #include "cli/check_command.h"
 
+#include <absl/functional/function_ref.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -61,9 +62,10 @@ std::vector<Check> list_checks() {
        SqlConnection("").run_query("SELECT oid, datname FROM pg_database ORDER BY 2")) {
     std::optional<SqlConnection> connection = open_database(database[0]);
     if (!connection) continue;
-    for (const auto& table : connection->run_query(fmt::format(
-             "SELECT oid, oid::regclass FROM pg_class WHERE relkind = 'r' AND {} ORDER BY 1",
-             kUserRelationCondition))) {
+    for (const auto& table : connection->run_query(
+             fmt::format("SELECT oid, oid::regclass FROM pg_class WHERE relkind IN ('r', 'p') "
+                         "AND NOT relispartition AND {} ORDER BY 1",
+                         kUserRelationCondition))) {
       const std::string name = fmt::format("{}.{}", database[1], table[1]);
       checks.push_back({name + ": replicas", "tessera_check_replicas", database[0], table[0]});
       checks.push_back(

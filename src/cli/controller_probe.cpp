@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <thread>
 
 #include "rpc/rpc_node.h"
@@ -15,36 +16,49 @@ namespace {
 constexpr auto kStatusTimeout = 1000ms;
 constexpr auto kPollInterval = 50ms;
 
-// The calls are concurrent, so that an unresponsive controller does not delay the leader's answer.
-void query_controllers(ProcessRuntime& runtime, RpcNode& rpc_node,
-                       const std::vector<std::string>& addresses,
-                       std::optional<proto::ClusterStatusResponse>& status) {
-  const auto pending_count = std::make_shared<size_t>(addresses.size());
-  for (const std::string& address : addresses) {
-    rpc_node.get_peer(address, 0)
-        .start_call<proto::ClusterStatusResponse>(
-            proto::ClusterStatusRequest(), kStatusTimeout,
-            [&runtime, &status, pending_count](RpcResult<proto::ClusterStatusResponse> result) {
-              if (!status && result.status == RpcStatus::kOk && result.response.is_leader())
-                status = std::move(result.response);
-              if (--*pending_count == 0 || status) runtime.request_stop();
-            });
-  }
-  if (addresses.empty()) runtime.request_stop();
+using StatusResult = RpcResult<proto::ClusterStatusResponse>;
+
+bool is_from_leader(const StatusResult& result) {
+  return result.status == RpcStatus::kOk && result.response.is_leader();
+}
+
+// Returns the leader's result, or else the last one. The calls are concurrent, so that an
+// unresponsive controller does not delay the leader's response.
+StatusResult query_controllers(const ControllerEndpoints& controllers,
+                               std::span<const std::string> addresses) {
+  StatusResult result;
+  size_t pending_count = addresses.size();
+  const auto runtime = create_process_runtime(
+      {.should_handle_signals = false, .tls_context = controllers.tls_context});
+  const auto rpc_server = create_rpc_server(*runtime, "", controllers.cluster_name);
+  runtime->get_loop(0).post_callback([&] {
+    for (const std::string& address : addresses) {
+      rpc_server->get_node(0)
+          .get_peer(address, 0)
+          .start_call<proto::ClusterStatusResponse>(
+              proto::ClusterStatusRequest(), kStatusTimeout, [&](StatusResult received) {
+                if (is_from_leader(result)) return;
+                result = std::move(received);
+                if (--pending_count == 0 || is_from_leader(result)) runtime->request_stop();
+              });
+    }
+  });
+  runtime->run_loops();
+  return result;
 }
 
 }  // namespace
 
+StatusResult call_controller(const ControllerEndpoints& controllers, const std::string& address) {
+  return query_controllers(controllers, {&address, 1});
+}
+
 std::optional<proto::ClusterStatusResponse> fetch_controller_status(
     const ControllerEndpoints& controllers) {
-  std::optional<proto::ClusterStatusResponse> status;
-  const auto runtime = create_process_runtime(
-      {.should_handle_signals = false, .tls_context = controllers.tls_context});
-  const auto rpc_server = create_rpc_server(*runtime, "", controllers.cluster_name);
-  runtime->get_loop(0).post_callback(
-      [&] { query_controllers(*runtime, rpc_server->get_node(0), controllers.addresses, status); });
-  runtime->run_loops();
-  return status;
+  if (controllers.addresses.empty()) return std::nullopt;
+  StatusResult result = query_controllers(controllers, controllers.addresses);
+  if (!is_from_leader(result)) return std::nullopt;
+  return std::move(result.response);
 }
 
 std::string describe_unavailability(const std::optional<proto::ClusterStatusResponse>& status) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metadata/heartbeat.pb.h"
+#include "rpc/rpc_node.h"
 
 namespace tessera {
 
@@ -23,6 +24,10 @@ struct ControllerEndpoints {
 // Returns the status from the leading controller, or nullopt if none answers. Blocks.
 std::optional<proto::ClusterStatusResponse> fetch_controller_status(
     const ControllerEndpoints& controllers);
+
+// Returns the status from the controller at `address`, even from a standby. Blocks.
+RpcResult<proto::ClusterStatusResponse> call_controller(const ControllerEndpoints& controllers,
+                                                        const std::string& address);
 
 // Returns how many shards accept writes, and which workers the unconfirmed shards wait for.
 std::string describe_shards(const proto::ClusterStatusResponse& status);

@@ -91,7 +91,7 @@ OpenFile lock_data_directory(const fs::path& directory) {
 std::string read_file(const fs::path& path) {
   const OpenFile file(path, O_RDONLY);
   std::string contents;
-  std::array<char, 16384> buffer{};
+  std::array<char, 65536> buffer{};
   while (const ssize_t byte_count = read(file.get_descriptor(), buffer.data(), buffer.size())) {
     if (byte_count < 0) throw_file_error("read", path);
     contents.append(buffer.data(), byte_count);
@@ -99,8 +99,8 @@ std::string read_file(const fs::path& path) {
   return contents;
 }
 
-void replace_file(const fs::path& path, std::string_view contents) {
-  const fs::path temporary_path = path.string() + ".new";
+void replace_file(const fs::path& path, std::string_view contents, std::string_view suffix) {
+  const fs::path temporary_path = fs::path(path).concat(suffix);
   const OpenFile file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
   write_contents(file, temporary_path, contents);
   sync_file(file, temporary_path);

@@ -49,8 +49,10 @@ bool is_file_locked(const std::filesystem::path& path);
 OpenFile lock_data_directory(const std::filesystem::path& directory);
 
 std::string read_file(const std::filesystem::path& path);
-// Replaces `path` atomically and durably with a file that is private to its owner.
-void replace_file(const std::filesystem::path& path, std::string_view contents);
+// Replaces `path` atomically and durably with a file that is private to its owner. Concurrent
+// calls for one path need a different `suffix` for their temporary files.
+void replace_file(const std::filesystem::path& path, std::string_view contents,
+                  std::string_view suffix = ".new");
 // Refuses a file that other users can access. The error calls it `description`.
 void require_private_file(const std::filesystem::path& path, std::string_view description);
 // Returns the first line of `path`. Refuses an empty password and a file that others can access.

@@ -12,6 +12,8 @@
 #include <memory>
 #include <optional>
 
+#include "cli/backup/archive_supervisor.h"
+#include "cli/certificate_watcher.h"
 #include "cli/config_file.h"
 #include "cli/huge_pages.h"
 #include "cli/local_files.h"
@@ -27,8 +29,10 @@
 #include "controller/controller.h"
 #include "coordinator/coordinator.h"
 #include "metadata/etcd_store.h"
+#include "metadata/map_file.h"
 #include "runtime/disk_ballast.h"
 #include "runtime/disk_space_wait.h"
+#include "runtime/posix_file_system.h"
 #include "runtime/process_runtime.h"
 #include "runtime/socket_address.h"
 #include "runtime/tls_context.h"
@@ -49,7 +53,9 @@ struct NodeArguments {
   std::string http_address;
   std::string data_directory;
   std::string tls_directory;
-  std::shared_ptr<const TlsContext> tls_context;
+  std::shared_ptr<TlsContext> tls_context;
+  // Set for the roles whose certificate must be valid for their advertised address.
+  bool is_member = false;
   bool is_insecure = false;
   std::string log_level = "info";
   uint64_t memory_size_mib = 0;
@@ -113,6 +119,17 @@ void check_directory_identity(const NodeArguments& arguments) {
                                        arguments.data_directory, recorded_identity, identity));
 }
 
+// It must precede any access to the data, in which an unknown format could pass as corruption.
+void check_directory_version(const NodeArguments& arguments) {
+  const std::unique_ptr<FileSystem> file_system =
+      create_posix_file_system(arguments.data_directory);
+  const ClusterVersion version =
+      decode_cluster_version(MapFile(*file_system).load_map().map().required_cluster_version());
+  const std::string conflict =
+      describe_version_conflict(arguments.node.supported_versions, version);
+  if (!conflict.empty()) throw std::runtime_error(conflict);
+}
+
 void check_advertised_address(const NodeArguments& arguments) {
   const NodeOptions& node = arguments.node;
   const std::string host = parse_socket_address(node.advertised_address).host;
@@ -156,6 +173,12 @@ void serve_requests(ProcessRuntime& runtime, const NodeArguments& arguments,
                     HttpHandler http_handler = nullptr) {
   const HttpServer http_server(arguments.http_address, arguments.tls_context,
                                std::move(http_handler));
+  std::jthread certificate_watcher;
+  if (arguments.tls_context) {
+    certificate_watcher =
+        watch_certificates(arguments.tls_context, arguments.tls_directory,
+                           arguments.is_member ? arguments.node.advertised_address : "");
+  }
   spdlog::info("tessera {} listens on {} with {} event loops", TESSERA_VERSION,
                arguments.node.listen_address, runtime.get_loop_count());
   runtime.run_loops();
@@ -166,12 +189,17 @@ void run_controller(const NodeArguments& arguments) {
       create_process_runtime({.thread_name = "controller", .tls_context = arguments.tls_context});
   const auto store =
       create_etcd_store(runtime->get_loop(0), arguments.etcd_addresses, arguments.tls_context);
-  const Controller controller(*runtime, *store,
-                              {.name = arguments.node.name,
-                               .cluster_name = arguments.node.cluster_name,
-                               .listen_address = arguments.node.listen_address,
-                               .bootstrap = arguments.bootstrap,
-                               .replacement_delay = arguments.replacement_delay_seconds * 1s});
+  // A store runs one operation at a time.
+  const auto verified_store =
+      create_etcd_store(runtime->get_loop(0), arguments.etcd_addresses, arguments.tls_context);
+  const ControllerOptions options{.name = arguments.node.name,
+                                  .cluster_name = arguments.node.cluster_name,
+                                  .listen_address = arguments.node.listen_address,
+                                  .bootstrap = arguments.bootstrap,
+                                  .replacement_delay = arguments.replacement_delay_seconds * 1s,
+                                  .supported_versions = arguments.node.supported_versions};
+  const Controller controller(*runtime, *store, options);
+  runtime->get_loop(0).spawn_task(verify_stored_state(*runtime, *verified_store, options));
   serve_requests(*runtime, arguments);
 }
 
@@ -232,10 +260,12 @@ void run_coordinator(const NodeArguments& arguments) {
   Coordinator coordinator(*runtime, options);
   runtime->set_shutdown_handler(std::bind_front(&Coordinator::prepare_exit, &coordinator));
   Console console(*runtime, coordinator, options);
+  const std::jthread archiver = backup::start_archive_supervisor(*runtime, coordinator);
   serve_requests(*runtime, arguments, std::bind_front(&Console::handle_request, &console));
 }
 
 void serve_shards(const NodeArguments& arguments) {
+  check_directory_version(arguments);
   const ControllerEndpoints controllers{arguments.node.controller_addresses,
                                         arguments.node.cluster_name, arguments.tls_context};
   discard_corrupt_data(arguments.data_directory, arguments.node.name, controllers);
@@ -327,6 +357,7 @@ std::pair<CLI::App&, NodeArguments&> add_role_command(CLI::App& app, const std::
       directory_lock.emplace(lock_data_directory(arguments->data_directory));
     }
     require_setting(arguments->node.name, "--name");
+    arguments->node.supported_versions = get_supported_versions();
     if (arguments->node.advertised_address.empty()) {
       arguments->node.advertised_address = arguments->node.listen_address;
     }
@@ -341,6 +372,7 @@ std::pair<CLI::App&, NodeArguments&> add_role_command(CLI::App& app, const std::
 // Adds the flags that workers and coordinators share.
 void add_member_flags(CLI::App& command, NodeArguments& arguments) {
   NodeOptions& node = arguments.node;
+  arguments.is_member = true;
   add_address_flag(command, "--advertise", node.advertised_address,
                    "Address at which other nodes reach --listen, if it differs");
   add_address_flag(command, "--controllers", node.controller_addresses,

@@ -9,6 +9,7 @@
 #include <linux/mman.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <ctime>
 #include <fstream>
@@ -19,18 +20,12 @@
 #include "cli/huge_pages.h"
 #include "cli/memory_purger.h"
 #include "runtime/background_throttle.h"
+#include "runtime/page_retention_policy.h"
 
 namespace tessera {
 namespace {
 
 constexpr Duration kRetentionPollInterval = 200ms;
-// A process is busy while it uses this fraction of a core.
-constexpr double kMinBusyCoreShare = 0.15;
-// A short burst is not worth the merging, and a short pause is not worth the splitting.
-constexpr Duration kRetentionStartDelay = 3s;
-constexpr Duration kRetentionEndDelay = 2s;
-// Near its limit, a process would otherwise merge and split its pages continuously.
-constexpr Duration kRetentionRetryDelay = 60s;
 
 // The arena for oversized allocations follows these, and always returns its pages at once.
 void set_pages_retained(bool is_retained) {
@@ -84,21 +79,20 @@ Task<> merge_blocks_until(EventLoop& loop, std::vector<void*>& blocks, TimePoint
 Task<> retain_pages_while_busy(EventLoop& loop, size_t max_resident_size) {
   bool is_retaining = false;
   std::vector<void*> unmerged_blocks;
-  TimePoint last_busy_time = loop.get_time() - kRetentionEndDelay;
-  TimePoint earliest_start_time = loop.get_time() + kRetentionStartDelay;
+  PageRetentionPolicy policy(loop.get_time(), max_resident_size);
   while (true) {
     const TimePoint start_time = loop.get_time();
     const Duration start_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
     if (unmerged_blocks.empty()) co_await loop.sleep_for(kRetentionPollInterval);
     co_await merge_blocks_until(loop, unmerged_blocks, start_time + kRetentionPollInterval);
     const TimePoint now = loop.get_time();
-    if (read_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_time >=
-        kMinBusyCoreShare * (now - start_time))
-      last_busy_time = now;
-    if (now > last_busy_time + kRetentionEndDelay || !are_huge_pages_enabled())
-      earliest_start_time = std::max(earliest_start_time, now + kRetentionStartDelay);
-    if (read_resident_size() > max_resident_size) earliest_start_time = now + kRetentionRetryDelay;
-    if (is_retaining == (last_busy_time >= earliest_start_time)) continue;
+    const std::chrono::duration<double> cpu_time =
+        read_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_time;
+    policy.record_sample({.end_time = now,
+                          .core_share = cpu_time / (now - start_time),
+                          .resident_size = read_resident_size(),
+                          .are_huge_pages_enabled = are_huge_pages_enabled()});
+    if (is_retaining == policy.should_retain_pages()) continue;
     is_retaining = !is_retaining;
     co_await loop.run_blocking(BlockingPool::kRead, [&] {
       set_pages_retained(is_retaining);

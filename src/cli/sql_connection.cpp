@@ -17,7 +17,11 @@ SqlConnection::SqlConnection(const std::string& database)
   run_query(
       "SET search_path = ''; SET client_encoding = UTF8; SET DateStyle = ISO;"
       "SET IntervalStyle = postgres; SET extra_float_digits = 3; SET statement_timeout = 0;"
-      "SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0");
+      "SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;"
+      "SET default_transaction_read_only = off; SET default_transaction_isolation = 'read "
+      "committed';"
+      "SELECT pg_catalog.set_config('tessera.max_statement_timeout', '0', false) WHERE "
+      "pg_catalog.current_setting('is_superuser')::bool");
 }
 
 SqlConnection::Rows SqlConnection::run_query(const std::string& sql) {
@@ -48,17 +52,13 @@ void SqlConnection::run_single_statement(const std::string& sql) {
   if (!warning.sqlstate.empty()) throw QueryError(warning, nullptr);
 }
 
-void SqlConnection::read_rows(const std::string& command,
-                              absl::FunctionRef<void(std::string_view)> consume_row) {
-  run_query(command);
-  while (true) {
-    char* row = nullptr;
-    const int size = PQgetCopyData(connection_.get(), &row, /*async=*/0);
-    if (size == -1) return finish_copy();
-    if (size < 0) throw_copy_error();
-    const std::unique_ptr<char, decltype(&PQfreemem)> owner(row, PQfreemem);
-    consume_row({row, static_cast<size_t>(size)});
-  }
+std::string SqlConnection::fetch_binary_value(const char* sql, std::string_view parameter) {
+  constexpr int kBinaryFormat = 1;
+  const char* bytes = parameter.data();
+  const int size = static_cast<int>(parameter.size());
+  const bench::ResultHandle result = check_result(PQexecParams(
+      connection_.get(), sql, 1, nullptr, &bytes, &size, &kBinaryFormat, kBinaryFormat));
+  return {PQgetvalue(result.get(), 0, 0), static_cast<size_t>(PQgetlength(result.get(), 0, 0))};
 }
 
 void SqlConnection::write_table(const std::string& table, std::string_view rows) {
@@ -70,7 +70,9 @@ void SqlConnection::write_table(const std::string& table, std::string_view rows)
       throw_copy_error();
   }
   if (PQputCopyEnd(connection_.get(), nullptr) != 1) throw_copy_error();
-  finish_copy();
+  const bench::ResultHandle result = check_result(PQgetResult(connection_.get()));
+  if (PQresultStatus(result.get()) != PGRES_COMMAND_OK)
+    throw std::runtime_error("COPY has not completed");
 }
 
 bench::ResultHandle SqlConnection::check_result(PGresult* result) {
@@ -81,12 +83,6 @@ bench::ResultHandle SqlConnection::check_result(PGresult* result) {
                      PQresultErrorField(result, PG_DIAG_SOURCE_FUNCTION));
   }
   return handle;
-}
-
-void SqlConnection::finish_copy() {
-  const bench::ResultHandle result = check_result(PQgetResult(connection_.get()));
-  if (PQresultStatus(result.get()) != PGRES_COMMAND_OK)
-    throw std::runtime_error("COPY has not completed");
 }
 
 void SqlConnection::throw_copy_error() {

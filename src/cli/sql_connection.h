@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <stdexcept>
 #include <vector>
 
@@ -46,15 +44,14 @@ class SqlConnection {
   std::string fetch_value(const std::string& sql) { return run_query(sql).at(0).at(0); }
   // The server refuses `sql` unless it is one statement. A GRANT without full effect throws too.
   void run_single_statement(const std::string& sql);
-  // `command` is a COPY TO STDOUT. Rows are lines in COPY's text format.
-  void read_rows(const std::string& command, absl::FunctionRef<void(std::string_view)> consume_row);
+  // `sql` has one parameter and one result, which are both in binary format.
+  std::string fetch_binary_value(const char* sql, std::string_view parameter);
   // `table` is a table name with an optional column list.
   void write_table(const std::string& table, std::string_view rows);
 
  private:
   // Takes ownership of `result`.
   bench::ResultHandle check_result(PGresult* result);
-  void finish_copy();
   [[noreturn]] void throw_copy_error();
 
   bench::ConnectionHandle connection_;

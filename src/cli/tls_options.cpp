@@ -42,9 +42,9 @@ CLI::Option* add_tls_directory_flag(CLI::App& command, std::string& directory) {
       ->check(CLI::ExistingDirectory);
 }
 
-std::shared_ptr<const TlsContext> load_tls_context(const std::string& directory) {
+std::shared_ptr<TlsContext> load_tls_context(const std::string& directory) {
   if (directory.empty()) return nullptr;
-  auto context = std::make_shared<const TlsContext>(directory);
+  auto context = std::make_shared<TlsContext>(directory);
   require_private_file(std::filesystem::path(directory) / kNodeKeyFileName, "key file");
   return context;
 }

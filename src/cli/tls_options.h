@@ -17,6 +17,6 @@ CLI::Option* add_tls_directory_flag(CLI::App& command, std::string& directory);
 
 // Returns null if `directory` is empty. Throws std::runtime_error for an invalid file, and for a
 // key that other users can access.
-std::shared_ptr<const TlsContext> load_tls_context(const std::string& directory);
+std::shared_ptr<TlsContext> load_tls_context(const std::string& directory);
 
 }  // namespace tessera

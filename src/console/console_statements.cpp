@@ -34,6 +34,7 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
         round(reads_per_second * 10) / 10 AS reads, round(writes_per_second * 10) / 10 AS writes,
         has_majority, added_replica_count
       FROM tessera_shards JOIN tessera_shard_majorities USING (shard_id) ORDER BY shard_id)"},
+    {"archive", "SELECT * FROM tessera_archive"},
     {"hot_keys", R"(
       SELECT schemaname, relname, key, shard_id, reads_per_second, locks_per_second, suggestion
       FROM tessera_hot_keys ORDER BY reads_per_second + locks_per_second DESC LIMIT 8)"},
@@ -64,7 +65,9 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
       FROM tessera_moves
       ORDER BY finished_at IS NOT NULL, phase = 'queued', move_id DESC LIMIT 8)"},
     {"statements", R"(
-      SELECT query, calls, total_exec_time, mean_exec_time, max_exec_time FROM pg_stat_statements
+      SELECT query, calls, total_exec_time, mean_exec_time, max_exec_time, all_worker_calls,
+        suggested_index
+      FROM pg_stat_statements
       WHERE query NOT LIKE 'SELECT coalesce(json_agg(console_row)%'
       ORDER BY query = '<insufficient privilege>', total_exec_time DESC LIMIT 8)"},
     {"move_shard", "SELECT tessera_move_shard($1::int8, $2::text) IS NULL AS is_null"},

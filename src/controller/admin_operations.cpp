@@ -12,6 +12,8 @@
 #include "controller/coordinator_exit.h"
 #include "controller/move_creation.h"
 #include "controller/move_planner.h"
+#include "controller/replica_count.h"
+#include "controller/upgrades.h"
 #include "metadata/admin_client.h"
 #include "metadata/id_block_allocator.h"
 #include "replication/protocol_constants.h"
@@ -122,6 +124,12 @@ class OperationStarter {
         return true;
       case AdminRequest::RESUME_BALANCING:
         state_.is_balancing_paused = false;
+        return true;
+      case AdminRequest::SET_REPLICA_COUNT:
+        set_replica_count();
+        return true;
+      case AdminRequest::FINALIZE_UPGRADE:
+        start_finalization(change_);
         return true;
       default:
         throw SqlError(SqlState::kFeatureNotSupported, "request kind {} is not supported",
@@ -281,6 +289,11 @@ class OperationStarter {
     }
   }
 
+  void set_replica_count() {
+    validate_replica_count(change_, request_.replica_count());
+    cancel_replica_count_change(change_, "a later request has set the replica count");
+  }
+
   void skip_transaction_ids() {
     // Half of all ids must remain.
     constexpr TransactionId kMaxSkippedId = TransactionId{1} << 62;
@@ -289,8 +302,13 @@ class OperationStarter {
                      kMaxSkippedId);
     }
     // The random token separates the ids of two clusters that are restored from one backup.
-    const uint64_t block = get_id_block(request_.transaction_id()) + kRestoreIdBlockMargin +
-                           request_.token() % kIdBlockMargin;
+    uint64_t block = get_id_block(request_.transaction_id()) + kRestoreIdBlockMargin +
+                     request_.token() % kIdBlockMargin;
+    if (request_.has_is_standby()) {
+      // A repeated promotion must not skip the ids that clients have used since the first one.
+      if (std::exchange(state_.is_standby, request_.is_standby()) == request_.is_standby()) return;
+      block = std::max(block, state_.skipped_id_block + 1);
+    }
     state_.skipped_id_block = std::max(state_.skipped_id_block, block);
     state_.max_id_block = std::max(state_.max_id_block, block);
   }
@@ -382,12 +400,20 @@ void advance_operation(StateChange& change, AdminOperation& operation) {
   if (operation.request().kind() == AdminRequest::ABANDON_WORKER &&
       !is_abandonment_known(change, operation.request()))
     return;
+  if (operation.request().kind() == AdminRequest::FINALIZE_UPGRADE &&
+      change.next.cluster_version < change.next.required_version)
+    return;
   const auto& canceled_ids = operation.canceled_move_ids();
   uint32_t remaining_count = operation.move_count() - operation.finished_move_count();
   if (is_evacuation(operation.request())) {
     const std::optional<uint32_t> shard_count = advance_evacuation(change, operation);
     if (!shard_count) return;
     remaining_count = *shard_count;
+    operation.set_move_count(std::max(operation.move_count(), remaining_count));
+  } else if (operation.request().kind() == AdminRequest::SET_REPLICA_COUNT) {
+    remaining_count = operation.error().empty()
+                          ? plan_replica_count_moves(change, operation.request().replica_count())
+                          : 0;
     operation.set_move_count(std::max(operation.move_count(), remaining_count));
   } else if (!canceled_ids.empty()) {
     const std::set<uint64_t> ids(canceled_ids.begin(), canceled_ids.end());

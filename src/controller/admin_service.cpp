@@ -34,10 +34,6 @@ AdminService::AdminService(RpcNode& rpc_node, const ClusterState& state, const N
 void AdminService::handle_request(AdminRequest request, RpcCaller caller) {
   if (!can_respond_()) {
     rpc_node_.send_response(caller, proto::AdminResponse());
-  } else if (request.protocol_version() != kAdminProtocolVersion) {
-    rpc_node_.send_error(caller, SqlError(SqlState::kFeatureNotSupported,
-                                          "the request's protocol version is {}; expected {}",
-                                          request.protocol_version(), kAdminProtocolVersion));
   } else if (request.kind() == AdminRequest::LIST_MOVES) {
     std::vector<ShardMove> moves(state_.finished_moves.begin(), state_.finished_moves.end());
     for (const auto& [shard_id, move] : state_.active_moves) moves.push_back(move);
@@ -129,6 +125,7 @@ proto::AdminResponse AdminService::describe_operation(uint64_t token) const {
   proto::AdminResponse response;
   response.set_is_leader(true);
   response.set_map_version(state_.version);
+  response.set_cluster_version(encode_cluster_version(state_.cluster_version));
   const auto operation = state_.operations.find(token);
   if (operation == state_.operations.end()) return response;
   *response.mutable_operation() = operation->second;

@@ -12,9 +12,9 @@
 namespace tessera {
 namespace {
 
-// Releases 0.1 and 0.2 have version 2, and would drop the fields that were added since.
+// Releases 0.1 and 0.2 have version 2, and 0.3 to 0.8 have 3. They would drop later fields.
 constexpr uint32_t kMinFormatVersion = 2;
-constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kFormatVersion = 4;
 // Records share a fixed number of keys, so that any change is one atomic write.
 constexpr size_t kNodeBucketCount = 64;
 constexpr size_t kShardsPerBucket = 256;
@@ -72,9 +72,11 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
   delta.set_base_version(base_version);
   delta.set_version(state.version);
   delta.set_skipped_id_block(state.skipped_id_block);
+  delta.set_is_standby(state.is_standby);
   delta.set_departure_version(state.departure_version);
   delta.set_shard_count(state.shards.size());
   delta.set_cluster_id(state.cluster_id);
+  write_cluster_versions(state, delta);
   delta.set_term_token(state.term_token);
   for (const proto::LeaderTerm& term : state.history) {
     if (term.max_map_version() >= base_version) *delta.add_history() = term;
@@ -115,8 +117,10 @@ MetadataRecords encode_state(const ClusterState& state, const std::string& key_p
   header.set_max_epoch(state.max_epoch);
   header.set_max_id_block(state.max_id_block);
   header.set_skipped_id_block(state.skipped_id_block);
+  header.set_is_standby(state.is_standby);
   header.set_shard_count(state.shards.size());
   header.set_cluster_id(state.cluster_id);
+  write_cluster_versions(state, header);
   header.set_departure_version(state.departure_version);
   header.mutable_departed_process_tokens()->Add(state.departed_process_tokens.begin(),
                                                 state.departed_process_tokens.end());
@@ -130,13 +134,17 @@ MetadataRecords encode_state(const ClusterState& state, const std::string& key_p
   return values;
 }
 
-ClusterState decode_state(const MetadataRecords& records, const std::string& key_prefix) {
+ClusterState decode_state(const MetadataRecords& records, const std::string& key_prefix,
+                          VersionRange supported_versions) {
   if (records.empty()) return {};
   const std::string header_key = key_prefix + "header";
   if (!records.contains(header_key)) {
     throw std::runtime_error(fmt::format("metadata record \"{}\" is missing", header_key));
   }
   const auto header = parse_record<proto::ClusterHeaderRecord>(header_key, records.at(header_key));
+  const std::string conflict = describe_version_conflict(
+      supported_versions, decode_cluster_version(header.required_cluster_version()));
+  if (!conflict.empty()) throw std::runtime_error(conflict);
   if (header.format_version() < kMinFormatVersion || header.format_version() > kFormatVersion) {
     throw std::runtime_error(fmt::format("metadata format version is {}; expected {}",
                                          header.format_version(), kFormatVersion));
@@ -148,6 +156,7 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
                      .max_epoch = header.max_epoch(),
                      .max_id_block = header.max_id_block(),
                      .skipped_id_block = header.skipped_id_block(),
+                     .is_standby = header.is_standby(),
                      .cluster_id = header.cluster_id(),
                      .departure_version = header.departure_version(),
                      .departed_process_tokens = {header.departed_process_tokens().begin(),
@@ -156,6 +165,7 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
                      .max_move_id = header.max_move_id(),
                      .max_operation_id = header.max_operation_id(),
                      .is_balancing_paused = header.is_balancing_paused()};
+  adopt_cluster_versions(header, state);
   // Releases 0.1 and 0.2 stored no history.
   record_map(state.history, state.term_token, state.version);
   // Bucket keys sort by index, so the shards arrive in id order.

@@ -27,6 +27,8 @@ struct ClusterState {
   uint64_t max_id_block = 0;
   // See ClusterMap::skipped_id_block.
   uint64_t skipped_id_block = 0;
+  // See ClusterMap::is_standby.
+  bool is_standby = false;
   std::map<NodeId, proto::ClusterNodeRecord> nodes;
   // Indexed by ShardId. Empty until the shards have been placed.
   std::vector<proto::ClusterShardRecord> shards;
@@ -48,7 +50,25 @@ struct ClusterState {
   std::map<uint64_t, proto::AdminOperation> operations;
   uint64_t max_operation_id = 0;
   bool is_balancing_paused = false;
+  // See ClusterMap.
+  ClusterVersion cluster_version = ClusterVersion::kUnassigned;
+  ClusterVersion required_version = ClusterVersion::kUnassigned;
 };
+
+template <typename Message>
+void write_cluster_versions(const ClusterState& state, Message& message) {
+  message.set_cluster_version(encode_cluster_version(state.cluster_version));
+  message.set_required_cluster_version(encode_cluster_version(state.required_version));
+}
+
+// Neither version decreases.
+template <typename Message>
+void adopt_cluster_versions(const Message& message, ClusterState& state) {
+  state.cluster_version =
+      std::max(state.cluster_version, decode_cluster_version(message.cluster_version()));
+  state.required_version =
+      std::max(state.required_version, decode_cluster_version(message.required_cluster_version()));
+}
 
 inline std::span<const NodeId> get_replicas(const proto::ClusterShardRecord& shard) {
   return {shard.replicas().data(), static_cast<size_t>(shard.replicas_size())};
@@ -94,8 +114,9 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
 // start with `key_prefix`, and are the same for every state.
 MetadataRecords encode_state(const ClusterState& state, const std::string& key_prefix);
 
-// `records` are those below `key_prefix`. Throws std::runtime_error if they are malformed or have
-// an unknown format version.
-ClusterState decode_state(const MetadataRecords& records, const std::string& key_prefix);
+// `records` are those below `key_prefix`. Throws std::runtime_error if they are malformed, or need
+// a version outside `supported_versions`.
+ClusterState decode_state(const MetadataRecords& records, const std::string& key_prefix,
+                          VersionRange supported_versions = {});
 
 }  // namespace tessera

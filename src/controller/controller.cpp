@@ -6,7 +6,6 @@
 #include <set>
 #include <stdexcept>
 
-#include "common/metrics.h"
 #include "controller/abandonment.h"
 #include "controller/admin_service.h"
 #include "controller/automatic_balancer.h"
@@ -15,6 +14,7 @@
 #include "controller/control_node_service.h"
 #include "controller/failure_detector.h"
 #include "controller/handover.h"
+#include "controller/health_metrics.h"
 #include "controller/heartbeat_pacer.h"
 #include "controller/horizon_tracker.h"
 #include "controller/leader_election.h"
@@ -46,14 +46,16 @@ constexpr Duration kLateHeartbeatAge = 500ms;
 constexpr Duration kMaxBusyResponseAge = 300ms;
 constexpr Duration kMetricsInterval = 5s;
 
+std::string make_state_prefix(const ControllerOptions& options) {
+  return fmt::format("tessera/{}/state/", options.cluster_name);
+}
+
 // Returns why the sender of `heartbeat` cannot be a member of the cluster, or an empty string.
 std::string find_rejection_reason(const ClusterState& state, const NodeMonitor& monitor,
                                   const proto::NodeHeartbeatRequest& heartbeat) {
   const proto::ClusterNodeRecord& process = heartbeat.node();
-  if (heartbeat.protocol_version() != kHeartbeatProtocolVersion) {
-    return fmt::format("its heartbeat protocol version is {}; expected {}",
-                       heartbeat.protocol_version(), kHeartbeatProtocolVersion);
-  }
+  if (!read_version_range(process).admits_version(state.required_version))
+    return describe_version_conflict(read_version_range(process), state.required_version);
   if (process.ByteSizeLong() > kMaxNodeRecordSize) {
     return fmt::format("its name, address and zone take more than {} bytes", kMaxNodeRecordSize);
   }
@@ -117,6 +119,20 @@ void validate_bootstrap_options(const BootstrapOptions& options) {
   }
 }
 
+Task<> verify_stored_state(Runtime& runtime, MetadataStore& store, ControllerOptions options) {
+  const std::string prefix = make_state_prefix(options);
+  std::optional<MetadataRecords> records;
+  while (!records) {
+    co_await runtime.get_loop(0).sleep_for(kMonitorTickInterval);
+    records = co_await store.read_records(prefix);
+  }
+  try {
+    decode_state(StoredState(prefix).load_records(*records), prefix, options.supported_versions);
+  } catch (const std::runtime_error& error) {
+    runtime.terminate_process(error.what());
+  }
+}
+
 class Controller::Service {
  public:
   Service(Runtime& runtime, MetadataStore& store, const ControllerOptions& options)
@@ -124,7 +140,7 @@ class Controller::Service {
         loop_(runtime.get_loop(0)),
         store_(store),
         options_(options),
-        state_prefix_(fmt::format("tessera/{}/state/", options.cluster_name)),
+        state_prefix_(make_state_prefix(options)),
         election_(loop_, store, fmt::format("tessera/{}/leader", options.cluster_name),
                   options.name),
         rpc_server_(create_rpc_server(runtime, options.listen_address, options.cluster_name)),
@@ -165,25 +181,20 @@ class Controller::Service {
   void start_term() { monitor_.start_term(loop_.generate_random(), state_.version); }
 
   [[nodiscard]] proto::ClusterStatusResponse build_status() const {
-    if (!is_leader()) return {};
-    proto::ClusterStatusResponse status = monitor_.build_status(state_);
-    status.set_concentrated_shard_count(count_concentrated_shards(state_, monitor_));
+    proto::ClusterStatusResponse status;
+    if (is_leader()) {
+      status = monitor_.build_status(state_);
+      status.set_concentrated_shard_count(count_concentrated_shards(state_, monitor_));
+      write_cluster_versions(state_, status);
+    }
+    write_version_range(options_.supported_versions, status);
     return status;
   }
 
   Task<> update_metrics() {
-    prometheus::Gauge& unconfirmed_gauge =
-        get_gauge("unconfirmed_shards", "Shards that wait for a report of all their replicas.");
-    prometheus::Gauge& concentrated_gauge =
-        get_gauge("concentrated_shards", "Shards whose replicas could be spread over more zones.");
-    prometheus::Gauge& paused_gauge =
-        get_gauge("balancing_paused", "1 while automatic balancing is paused.");
     while (true) {
       co_await loop_.sleep_for(kMetricsInterval);
-      paused_gauge.Set(is_leader() && state_.is_balancing_paused ? 1 : 0);
-      const proto::ClusterStatusResponse status = build_status();
-      unconfirmed_gauge.Set(status.unconfirmed_shard_count());
-      concentrated_gauge.Set(status.concentrated_shard_count());
+      update_health_metrics(state_, build_status());
     }
   }
 
@@ -206,7 +217,8 @@ class Controller::Service {
       const uint64_t previous_version = state_.version;
       const uint64_t previous_term_token = state_.term_token;
       try {
-        state_ = decode_state(stored_state_.load_records(*records), state_prefix_);
+        state_ = decode_state(stored_state_.load_records(*records), state_prefix_,
+                              options_.supported_versions);
       } catch (const std::runtime_error& error) {
         runtime_.terminate_process(error.what());
         co_return;
@@ -252,7 +264,14 @@ class Controller::Service {
     if (election_.take_lease_lapse()) start_term();
     StateChange change(state_, monitor_, admin_service_.get_loads(), loop_.get_wall_time(),
                        election_.has_exclusive_lease());
+    change.supported_versions = options_.supported_versions;
     plan_state_change(change, options_, pending_operations);
+    // A recovery can reveal a finalization that the metadata has lost.
+    if (!change.supported_versions.admits_version(change.next.required_version)) {
+      runtime_.terminate_process(
+          describe_version_conflict(change.supported_versions, change.next.required_version));
+      co_return false;
+    }
     automatic_balancer_.enqueue_moves(change);
     if (!change.is_changed) {
       if (!election_.needs_renewal()) co_return true;

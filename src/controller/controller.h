@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "common/cluster_version.h"
 #include "metadata/metadata_store.h"
 #include "runtime/runtime.h"
 
@@ -28,10 +29,15 @@ struct ControllerOptions {
   BootstrapOptions bootstrap;
   // The replicas of a worker that has been silent for this long are recreated on other workers.
   Duration replacement_delay = 5min;
+  VersionRange supported_versions{};
 };
 
 // Throws std::runtime_error, naming the value, unless `options` describes a possible cluster.
 void validate_bootstrap_options(const BootstrapOptions& options);
+
+// Terminates the process unless it can read the stored state. A standby would otherwise learn that
+// only when it has to take over. Run it on loop 0, with a `store` of its own.
+Task<> verify_stored_state(Runtime& runtime, MetadataStore& store, ControllerOptions options);
 
 // The controller role: registers nodes, places and moves shards, and appoints their primaries. One
 // of a cluster's controllers is the leader; the others are standbys. It runs on loop 0 and keeps no

@@ -23,6 +23,8 @@ constexpr size_t kContentionWorkerCount = 2;
 constexpr Duration kContentionPeriod = 60s;
 constexpr Duration kContendedAgreementDuration = 1s;
 constexpr Duration kProbeRequestInterval = 800ms;
+// A zone has failed only if none of its nodes has sent a heartbeat for this long.
+constexpr Duration kZoneSilenceDuration = 500ms;
 
 // A disk is slow if its syncs take this much longer than kSyncDelayFactor times those of any worker
 // that logs the same entries.
@@ -144,6 +146,48 @@ std::vector<NodeId> FailureDetector::find_slow_disks(const ClusterState& state,
   return worker_ids;
 }
 
+// A zone exceeds the shares that limit suspicions and the reports of one observer.
+bool FailureDetector::detect_zone_failures(const ClusterState& state, NodeMonitor& monitor) const {
+  if (reports_.empty()) return false;
+  std::map<NodeId, size_t> observer_counts;
+  for (const auto& [observer_id, report] : reports_) {
+    const auto observer = state.nodes.find(observer_id);
+    if (observer == state.nodes.end() || !monitor.is_responsive(observer->second)) continue;
+    for (const proto::PeerSuspicion& suspicion : report.suspicions())
+      ++observer_counts[suspicion.node_id()];
+  }
+  struct Zone {
+    std::vector<const proto::ClusterNodeRecord*> nodes;
+    size_t worker_count = 0;
+    size_t reported_worker_count = 0;
+    bool has_recent_heartbeat = false;
+  };
+  std::map<std::string_view, Zone> zones;
+  for (const auto& [id, node] : state.nodes) {
+    if (!node.is_alive() || node.zone().empty()) continue;
+    Zone& zone = zones[node.zone()];
+    if (monitor.is_alive(node)) zone.nodes.push_back(&node);
+    // The live nodes repeat their heartbeats as soon as a new leader is elected.
+    zone.has_recent_heartbeat |=
+        monitor.get_heartbeat_age(node) <
+        (monitor.find_heartbeat(id) == nullptr ? kHeartbeatInterval : kZoneSilenceDuration);
+    if (get_node_role(node) != NodeRole::kWorker) continue;
+    ++zone.worker_count;
+    if (observer_counts[id] >= 2) ++zone.reported_worker_count;
+  }
+  bool has_new_failure = false;
+  for (const auto& [name, zone] : zones) {
+    if (zone.has_recent_heartbeat || zone.nodes.size() < 2 ||
+        2 * zone.reported_worker_count <= zone.worker_count) {
+      continue;
+    }
+    spdlog::warn("zone {} has failed: none of its nodes responds", name);
+    for (const proto::ClusterNodeRecord* node : zone.nodes) monitor.record_failure(*node);
+    has_new_failure = true;
+  }
+  return has_new_failure;
+}
+
 FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState& state,
                                                               NodeMonitor& monitor, TimePoint now) {
   size_t live_coordinator_count = 0;
@@ -154,7 +198,7 @@ FailureDetector::Evaluation FailureDetector::evaluate_reports(const ClusterState
     ++(get_node_role(node) == NodeRole::kWorker ? live_worker_count : live_coordinator_count);
     if (monitor.has_confirmed_suspicion(node)) ++suspected_count;
   }
-  Evaluation evaluation;
+  Evaluation evaluation{.has_new_failure = detect_zone_failures(state, monitor)};
   const auto suspect_worker = [&](const proto::ClusterNodeRecord& worker, std::string_view cause,
                                   bool is_confirmed = true) {
     if (!monitor.has_confirmed_suspicion(worker)) {

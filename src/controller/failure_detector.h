@@ -57,6 +57,8 @@ class FailureDetector {
   static bool confirm_suspicion(const Evidence& evidence, size_t live_coordinator_count,
                                 bool is_contended, Episode& episode, TimePoint now);
   [[nodiscard]] bool is_host_contended(NodeId worker_id) const;
+  // Returns whether it has recorded the failure of a zone's nodes in `monitor`.
+  bool detect_zone_failures(const ClusterState& state, NodeMonitor& monitor) const;
   std::vector<NodeId> find_slow_disks(const ClusterState& state, const NodeMonitor& monitor,
                                       TimePoint now);
 

@@ -7,6 +7,7 @@
 
 #include "controller/coordinator_exit.h"
 #include "controller/move_planner.h"
+#include "controller/replica_count.h"
 #include "controller/worker_succession.h"
 
 namespace tessera {
@@ -27,6 +28,7 @@ size_t adopt_placements(StateChange& change, const proto::ClusterMapDelta& map) 
   }
   const bool had_shards = !next.shards.empty();
   next.cluster_id = map.cluster_id();
+  adopt_cluster_versions(map, next);
   next.shards.resize(map.shards_size());
   size_t adopted_count = 0;
   for (const proto::ClusterShardRecord& shard : map.shards()) {
@@ -79,6 +81,7 @@ void adopt_node(const proto::ClusterNodeRecord& node, const MapHistory& history,
 void adopt_nodes(StateChange& change, const proto::ClusterMapDelta& map) {
   ClusterState& state = change.next;
   if (state.cluster_id != map.cluster_id()) return;
+  if (map.skipped_id_block() > state.skipped_id_block) state.is_standby = map.is_standby();
   state.skipped_id_block = std::max(state.skipped_id_block, map.skipped_id_block());
   for (const proto::ClusterNodeRecord& node : map.nodes()) {
     adopt_node(node, map.history(), state.nodes[node.id()]);
@@ -136,6 +139,8 @@ bool recover_outdated_metadata(StateChange& change) {
   next.max_epoch =
       std::max(previous.max_epoch, maxima.epoch) + kCounterMargin + offset % kMaxCounterOffset;
   change.is_changed = true;
+  // The lost writes can include a request for another count.
+  cancel_replica_count_change(change, "the metadata store has lost writes; repeat the request");
   for (auto& [id, node] : next.nodes) {
     // The lost writes can include a start, after which the worker has acknowledged further entries.
     node.clear_final_log_id();

@@ -61,7 +61,8 @@ class EvacuationPlanner {
         cancel_move(change_, move, "the lost worker has returned");
       } else if (has_lost_worker(move.old_replicas()) &&
                  (move.reason() == ShardMove::REBALANCE || is_balancing_move(move) ||
-                  move.reason() == ShardMove::ZONE_SPREAD)) {
+                  move.reason() == ShardMove::ZONE_SPREAD ||
+                  move.reason() == ShardMove::REPLICA_COUNT)) {
         cancel_move(change_, move, "a replica of the shard has to be replaced first");
       }
     }
@@ -115,6 +116,14 @@ uint64_t subtract_reserve_growth(uint64_t free_byte_count, uint64_t stored_byte_
 bool accepts_replicas(const proto::ClusterNodeRecord& node, const NodeMonitor& monitor) {
   return get_node_role(node) == NodeRole::kWorker && !node.is_removed() && !node.is_draining() &&
          node.is_alive() && monitor.is_responsive(node) && !monitor.is_persistently_suspected(node);
+}
+
+bool is_shard_movable(const StateChange& change, const proto::ClusterShardRecord& shard) {
+  return shard.added_replica_count() == 0 && !change.next.active_moves.contains(shard.id()) &&
+         change.monitor.is_serving(change.get_node(shard.primary()), shard) &&
+         std::ranges::all_of(shard.replicas(), [&](NodeId id) {
+           return accepts_replicas(change.get_node(id), change.monitor);
+         });
 }
 
 std::map<NodeId, uint64_t> compute_free_space(const ClusterState& state, const NodeMonitor& monitor,

@@ -11,6 +11,8 @@ namespace tessera {
 
 // True if `node` is a responsive worker that is not draining.
 bool accepts_replicas(const proto::ClusterNodeRecord& node, const NodeMonitor& monitor);
+// False also if a replica is lost or draining, whose replacement needs the shard's only move.
+bool is_shard_movable(const StateChange& change, const proto::ClusterShardRecord& shard);
 
 // Returns the free disk space of each worker, less the copies that unfinished moves will add,
 // and less the growth of its compaction reserve if further copies use the rest.

@@ -97,12 +97,14 @@ class MovePlanner {
     } else if (move.phase() == ShardMove::REMOVING) {
       return has_placed_members(shard);
     }
+    const bool keeps_replicas =
+        std::ranges::is_permutation(move.old_replicas(), move.new_replicas());
     if (move.phase() == ShardMove::TRANSFERRING && are_members(added_ids, shard) &&
         (!move.transfers_primary() || shard.primary() == move.new_replicas(0)) &&
-        (added_ids.empty() || can_serve_alone(move.new_replicas(), shard))) {
+        (keeps_replicas || can_serve_alone(move.new_replicas(), shard))) {
       set_replicas(shard, move.new_replicas(), 0);
       set_phase(move, ShardMove::REMOVING);
-      return added_ids.empty();
+      return keeps_replicas;
     }
     return false;
   }
@@ -205,7 +207,8 @@ class MovePlanner {
   [[nodiscard]] bool has_capacity(const ShardMove& move, const proto::ClusterShardRecord& shard) {
     const bool is_paced = move.reason() == ShardMove::REBALANCE || is_balancing_move(move) ||
                           move.reason() == ShardMove::DRAIN ||
-                          move.reason() == ShardMove::ZONE_SPREAD;
+                          move.reason() == ShardMove::ZONE_SPREAD ||
+                          move.reason() == ShardMove::REPLICA_COUNT;
     const auto is_free = [&](NodeId id) {
       const WorkerUsage& usage = usages_[id];
       if (is_paced && usage.move_count >= change_.monitor.get_move_capacity(change_.get_node(id)))

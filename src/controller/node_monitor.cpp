@@ -121,6 +121,10 @@ bool NodeMonitor::record_absence_if_silent(const proto::ClusterNodeRecord& node)
   return true;
 }
 
+void NodeMonitor::record_failure(const proto::ClusterNodeRecord& node) {
+  if (!record_absence_if_silent(node)) statuses_.at(node.id()).has_exited = true;
+}
+
 void NodeMonitor::record_suspicion(const proto::ClusterNodeRecord& node, bool is_confirmed) {
   if (find_status(node) == nullptr) return;
   NodeStatus& status = statuses_.at(node.id());
@@ -214,9 +218,12 @@ bool NodeMonitor::has_initial_reports(const ClusterState& state) const {
   if (time_ >= kFailureTimeout) return true;
   // The metadata is lost, so the nodes that have yet to report are unknown.
   if (state.shards.empty() && maxima_.epoch > 0) return false;
-  return std::ranges::all_of(state.nodes, [this](const auto& entry) {
+  // A failover depends only on the reports of workers, which TermReports counts.
+  const bool waits_for_coordinators = absent_ids_.empty() || time_ < kHeartbeatInterval;
+  return std::ranges::all_of(state.nodes, [&](const auto& entry) {
     return !entry.second.is_alive() || statuses_.contains(entry.first) ||
-           absent_ids_.contains(entry.first);
+           absent_ids_.contains(entry.first) ||
+           (!waits_for_coordinators && get_node_role(entry.second) == NodeRole::kCoordinator);
   });
 }
 
@@ -441,6 +448,7 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
   for (const proto::ClusterShardRecord& shard : state.shards) {
     // The next change records it. Until then, a loss of its replicas would not be detected.
     if (is_initialization_due(state, shard)) lagging_ids.insert(shard.primary());
+    bool is_under_replicated = false;
     for (const NodeId id : get_old_replicas(shard)) {
       const proto::ClusterNodeRecord& node = state.nodes.at(id);
       // A worker that only one coordinator cannot reach still replicates.
@@ -448,12 +456,15 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
           !has_no_lag_since(*find_status(node), shard.id(), find_status(node)->heartbeat_time) ||
           has_missing_log(shard, id) || std::ranges::count(shard.unannounced_replicas(), id) > 0) {
         lagging_ids.insert(id);
+        is_under_replicated = true;
       }
     }
     // The target of a move can already be a member.
     for (const NodeId id : get_replicas(shard).last(shard.added_replica_count())) {
       if (!is_ready(state.nodes.at(id))) lagging_ids.insert(id);
     }
+    if (is_under_replicated)
+      response.set_under_replicated_shard_count(response.under_replicated_shard_count() + 1);
   }
   for (const NodeId id : lagging_ids) response.add_lagging_nodes(state.nodes.at(id).name());
   report_unconfirmed_shards(state, response);

@@ -41,6 +41,8 @@ class NodeMonitor {
   bool record_exit_if_disconnected(const proto::ClusterNodeRecord& node);
   // If `node` has not reported to this leader, returns true and makes is_alive false until it does.
   bool record_absence_if_silent(const proto::ClusterNodeRecord& node);
+  // Makes is_alive false until the next heartbeat of `node`.
+  void record_failure(const proto::ClusterNodeRecord& node);
   // Discards the witnessed stops and the TermReports. Call it whenever another leader can have
   // written to the metadata store.
   void start_term(uint64_t term_token, uint64_t map_version);

@@ -45,6 +45,8 @@ struct StateChange {
   const uint64_t wall_time;
   // See LeaderElection::has_exclusive_lease.
   const bool has_exclusive_lease;
+  // Those of this controller.
+  VersionRange supported_versions;
   bool is_changed = false;
   // `previous` has lost writes.
   bool is_recovery = false;

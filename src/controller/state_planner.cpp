@@ -13,6 +13,7 @@
 #include "controller/move_creation.h"
 #include "controller/move_planner.h"
 #include "controller/placement.h"
+#include "controller/upgrades.h"
 #include "controller/worker_succession.h"
 #include "controller/zone_spread.h"
 #include "metadata/id_block_allocator.h"
@@ -49,8 +50,10 @@ class StatePlanner {
       record_initialized_shards();
       update_majorities();
     }
+    if (!next_.shards.empty()) assign_cluster_version(change_);
     for (PendingOperation& operation : operations) start_operation(change_, operation);
     if (next_.shards.empty()) return;
+    advance_finalization(change_);
     plan_evacuations(change_, options.replacement_delay);
     plan_zone_spread(change_);
     advance_moves(change_);
@@ -66,7 +69,8 @@ class StatePlanner {
     for (const proto::NodeHeartbeatRequest* heartbeat : monitor_.get_heartbeats()) {
       const proto::ClusterNodeRecord& process = heartbeat->node();
       if (get_registration_status(next_, *heartbeat) != RegistrationStatus::kRegistrable ||
-          !monitor_.is_alive(process)) {
+          !monitor_.is_alive(process) ||
+          !read_version_range(process).admits_version(next_.required_version)) {
         continue;
       }
       proto::ClusterNodeRecord& node = next_.nodes[process.id()];

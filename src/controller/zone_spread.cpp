@@ -49,15 +49,6 @@ bool is_concentrated(const ClusterState& state, const ZoneTargets& targets,
   return max_count - min_target_count >= 2;
 }
 
-// The replacement of a lost or draining replica needs the shard's only move, and has priority.
-bool is_movable(const StateChange& change, const proto::ClusterShardRecord& shard) {
-  return shard.added_replica_count() == 0 && !change.next.active_moves.contains(shard.id()) &&
-         change.monitor.is_serving(change.get_node(shard.primary()), shard) &&
-         std::ranges::all_of(shard.replicas(), [&](NodeId id) {
-           return accepts_replicas(change.get_node(id), change.monitor);
-         });
-}
-
 }  // namespace
 
 size_t count_concentrated_shards(const ClusterState& state, const NodeMonitor& monitor) {
@@ -77,7 +68,7 @@ void plan_zone_spread(StateChange& change) {
   }
   const ZoneTargets targets = list_zone_targets(state, change.monitor, kTargetUptime);
   const auto needs_move = [&](const proto::ClusterShardRecord& shard) {
-    return is_concentrated(state, targets, shard) && is_movable(change, shard);
+    return is_concentrated(state, targets, shard) && is_shard_movable(change, shard);
   };
   if (std::ranges::none_of(state.shards, needs_move)) return;
   Balancer balancer = create_balancer(state, change.monitor, change.loads);

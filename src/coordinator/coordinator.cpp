@@ -3,12 +3,17 @@
 #include "changes/resolved_timestamp.h"
 #include "common/shared_memory_pool.h"
 #include "common/timestamp_floor.h"
+#include "coordinator/background_scheduler.h"
+#include "coordinator/backup/backup_service.h"
+#include "coordinator/backup/wall_clocks.h"
+#include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/temporary_tables.h"
 #include "coordinator/introspection/monitoring/statistics_views.h"
 #include "coordinator/introspection/progress/progress_views.h"
 #include "coordinator/introspection/session_activity.h"
 #include "coordinator/logical/slot_retention.h"
+#include "coordinator/notifications/notification_client.h"
 #include "coordinator/routines/lost_session_locks.h"
 #include "coordinator/routines/sequences/uncommitted_states.h"
 #include "coordinator/schema/catalog/cache_prefetch.h"
@@ -23,6 +28,7 @@
 #include "coordinator/state/membership_lease.h"
 #include "coordinator/state/session_identity.h"
 #include "coordinator/state/settings.h"
+#include "coordinator/state/stored_settings.h"
 #include "metadata/time/snapshot_window_poller.h"
 #include "pgwire/server.h"
 #include "types/time_zone.h"
@@ -39,7 +45,13 @@ std::shared_ptr<const SettingValues> create_node_settings(const CoordinatorOptio
   const size_t index =
       find_setting_definition("max_connections") - get_setting_definitions().data();
   values->texts[index] = std::to_string(options.max_connection_count);
+  values->is_overridden.reset();
   return values;
+}
+
+Task<> store_backup_response(SessionContext& session, const proto::BackupRequest& request,
+                             proto::BackupResponse& response) {
+  response = co_await handle_backup_request(session, request);
 }
 
 }  // namespace
@@ -67,6 +79,7 @@ struct Coordinator::Components {
   SharedDescriptorCache shared_descriptor_cache;
   StatisticsCache statistics_cache;
   std::vector<std::unique_ptr<LoopContext>> loops;
+  std::deque<NotificationClient> notification_clients;
   std::unique_ptr<PgwireServer> pgwire_server;
 };
 
@@ -95,9 +108,13 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     loop.copy_line_pool = &components_->copy_line_pool;
     loop.idle_statement_pool = &components_->idle_statement_pool;
-    loop.resolved_timestamp = &components_->resolved_timestamps.emplace_back(loop.event_loop, view);
+    loop.resolved_timestamp = &components_->resolved_timestamps.emplace_back(
+        loop.event_loop, view, window_poller->get_clock(index));
+    loop.notification_client = &components_->notification_clients.emplace_back(loop);
     register_retention_handler(loop);
+    register_wall_clock_handler(loop);
     register_catalog_handlers(loop);
+    register_reload_handler(loop);
     serve_lock_announcements(loop);
     register_lost_lock_handler(loop);
     loop.event_loop.spawn_task(confirm_departures(loop));
@@ -106,6 +123,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     if (index == 0) repair_tables_after_abandonments(loop);
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
     if (index == 0) loop.event_loop.spawn_task(poll_lost_invalidations(loop));
+    if (index == 0) loop.event_loop.spawn_task(schedule_background_work(loop, id_allocator));
     register_analyze_handler(loop);
     register_activity_handler(loop);
     register_progress_handler(loop);
@@ -114,14 +132,16 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
         index, [&loop](LoopReport& report) { loop.transaction_driver->fill_report(report); });
   }
   if (options.sql_listen_address.empty()) return;
-  PgwireOptions pgwire_options{.listen_address = options.sql_listen_address,
-                               .user = options.user,
-                               .password = options.password,
-                               .find_verifier = std::bind_front(&Coordinator::find_verifier, this),
-                               .count_usable_loops = options.count_usable_loops,
-                               .tls_context = options.tls_context,
-                               .is_tls_required = options.is_tls_required,
-                               .max_connection_count = options.max_connection_count};
+  PgwireOptions pgwire_options{
+      .listen_address = options.sql_listen_address,
+      .user = options.user,
+      .password = options.password,
+      .find_verifier = std::bind_front(&Coordinator::find_verifier, this),
+      .check_started = [this](size_t index) { components_->get_started_loop(index); },
+      .count_usable_loops = options.count_usable_loops,
+      .tls_context = options.tls_context,
+      .is_tls_required = options.is_tls_required,
+      .max_connection_count = options.max_connection_count};
   const bool has_shared_address = !options.shared_sql_listen_address.empty();
   if (has_shared_address) {
     pgwire_options.forward_cancel_request = [this](size_t loop_index, CancelKey key) {
@@ -147,6 +167,13 @@ std::unique_ptr<Session> Coordinator::create_session(size_t loop_index,
                                                      SessionClient& client) {
   return create_sql_session(components_->get_started_loop(loop_index), *components_->id_allocator,
                             startup, client);
+}
+
+Task<> Coordinator::run_backup_request(size_t loop_index, const proto::BackupRequest& request,
+                                       proto::BackupResponse& response) {
+  return run_in_new_session(components_->get_started_loop(loop_index), [&](auto& session) {
+    return store_backup_response(session, request, response);
+  });
 }
 
 Task<std::optional<ScramVerifier>> Coordinator::find_verifier(size_t loop_index, std::string user) {

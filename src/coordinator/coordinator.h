@@ -10,6 +10,10 @@
 namespace tessera {
 
 class TlsContext;
+namespace proto {
+class BackupRequest;
+class BackupResponse;
+}  // namespace proto
 
 struct CoordinatorOptions {
   NodeOptions node;
@@ -46,6 +50,10 @@ class Coordinator : public SessionFactory {
                                           SessionClient& client) override;
   // Call it on loop `loop_index`. See PgwireOptions::find_verifier. Throws like create_session.
   Task<std::optional<ScramVerifier>> find_verifier(size_t loop_index, std::string user);
+
+  // Call it on loop `loop_index`. See handle_backup_request. Throws like create_session.
+  Task<> run_backup_request(size_t loop_index, const proto::BackupRequest& request,
+                            proto::BackupResponse& response);
 
   // Drains the clients if `mode` is graceful; see PgwireServer. Run it on loop 0.
   Task<> prepare_exit(ShutdownMode mode);

@@ -32,16 +32,17 @@ std::string format_enum_name(const std::string& name) {
 Task<proto::AdminResponse> run_admin_request(RpcNode& rpc_node, proto::AdminRequest request,
                                              AdminCallOptions options) {
   EventLoop& loop = rpc_node.get_loop();
-  request.set_protocol_version(kAdminProtocolVersion);
   request.set_token(std::max<uint64_t>(loop.generate_random(), 1));
   const auto calls =
       std::make_shared<std::vector<ControllerCall>>(options.controller_addresses.size());
   TimePoint response_time = loop.get_time();
+  std::string last_failure;
   while (true) {
     for (size_t index = 0; index < calls->size(); ++index) {
       ControllerCall& call = (*calls)[index];
       if (auto result = std::exchange(call.result, std::nullopt)) {
         if (result->status == RpcStatus::kRemoteError) throw std::move(*result->error);
+        if (result->error) last_failure = " The last failure: " + result->error->message + ".";
         if (result->status == RpcStatus::kOk && result->response.is_leader()) {
           const proto::AdminOperation& operation = result->response.operation();
           if (operation.is_finished() && operation.error().empty()) {
@@ -65,8 +66,9 @@ Task<proto::AdminResponse> run_admin_request(RpcNode& rpc_node, proto::AdminRequ
       throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                      "no leading controller has answered for {} s", options.leader_timeout / 1s)
           .with_detail(fmt::format("The controllers are at {}. They continue any move that they "
-                                   "have recorded when one of them leads again.",
-                                   absl::StrJoin(options.controller_addresses, ", ")));
+                                   "have recorded when one of them leads again.{}",
+                                   absl::StrJoin(options.controller_addresses, ", "),
+                                   last_failure));
     }
     co_await (options.sleep_for ? options.sleep_for(kPollInterval) : loop.sleep_for(kPollInterval));
   }

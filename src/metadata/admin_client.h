@@ -11,8 +11,6 @@
 
 namespace tessera {
 
-inline constexpr uint32_t kAdminProtocolVersion = 1;
-
 struct AdminCallOptions {
   std::vector<std::string> controller_addresses;
   // The call fails once no leading controller has answered for this long.

@@ -7,6 +7,7 @@
 #include <deque>
 #include <optional>
 
+#include "common/metrics.h"
 #include "metadata/health/failed_worker_filter.h"
 #include "metadata/health/peer_prober.h"
 #include "metadata/heartbeat.h"
@@ -121,6 +122,7 @@ class HeartbeatClient final : public ClusterClient {
                                                              : options.advertised_address);
     node_.set_zone(options.zone);
     node_.set_listener_id(options.listener_id);
+    write_version_range(options.supported_versions, node_);
     node_.set_loop_count(loops_.size());
     node_.set_process_token(loop_.generate_random());
     rpc_node_.register_handler<proto::ClusterMapDelta>(
@@ -225,7 +227,7 @@ class HeartbeatClient final : public ClusterClient {
             1, (loop_.get_time() - start_time).count() + request_.sync_delay_nanoseconds()));
       }
       has_running_statement_ = std::exchange(has_reported_statement_, false);
-      if (std::exchange(is_active_, false)) prober_.mark_active();
+      if (std::exchange(is_active_, false)) prober_.mark_active(request_.utilization_percent());
       *request_.mutable_peer_health() = peer_health_;
       if (loop_.get_time() < idle_deadline_ && is_idle_heartbeat(request_)) {
         // An omitted heartbeat lacks no response.
@@ -243,11 +245,11 @@ class HeartbeatClient final : public ClusterClient {
   // a loop that is computing, see RpcPeer::poll_busy_time.
   Task<> build_request() {
     request_.Clear();
-    request_.set_protocol_version(kHeartbeatProtocolVersion);
     *request_.mutable_node() = node_;
     request_.set_replaced_incarnation(replaced_incarnation_);
     request_.set_map_version(installed_version_);
     request_.set_abandonment_version(installed_abandonment_version_);
+    request_.set_required_cluster_version(encode_cluster_version(installed_required_version_));
     request_.set_departure_version(map_->departure_version);
     request_.set_max_map_version(newest_map_.map().version());
     request_.set_map_term_token(newest_map_.map().term_token());
@@ -288,6 +290,7 @@ class HeartbeatClient final : public ClusterClient {
     loop_.post_callback([this, report = std::move(report)] {
       merge_report(report, request_);
       is_active_ |= report.is_active;
+      max_follower_lag_ = std::max(max_follower_lag_, report.max_follower_lag);
       has_reported_statement_ |= report.has_running_statement;
       if (--missing_report_count_ > 0) return;
       if (report.first_segment_id != 0) add_log_report(report);
@@ -302,6 +305,10 @@ class HeartbeatClient final : public ClusterClient {
     proto::LogPosition& position = *request_.mutable_node()->mutable_log_position();
     position.set_first_segment_id(report.first_segment_id);
     position.set_frame_count(report.frame_count);
+    static auto& lag_gauge =
+        get_gauge("replica_lag_entries",
+                  "The most committed entries that a follower of this worker's primaries lacks.");
+    lag_gauge.Set(static_cast<double>(std::exchange(max_follower_lag_, 0)));
     if (request_.node().incarnation() != 0 && request_.lagging_shards().empty()) return;
     proto::RecoveredDirectory& directory = *request_.mutable_recovered_directory();
     directory.set_incarnation(predecessor_.incarnation());
@@ -326,8 +333,8 @@ class HeartbeatClient final : public ClusterClient {
     if (now - std::max(leader_response_time_, missing_leader_log_time_) >
         kMissingLeaderLogInterval) {
       missing_leader_log_time_ = now;
-      spdlog::warn("no controller of {} is reachable and leading",
-                   fmt::join(controller_addresses_, ", "));
+      spdlog::warn("no controller of {} is reachable and leading{}",
+                   fmt::join(controller_addresses_, ", "), std::exchange(last_failure_, ""));
     }
     for (size_t index = 0; index < controller_addresses_.size(); ++index) {
       if (leader_index_.has_value() && index != *leader_index_) continue;
@@ -335,6 +342,7 @@ class HeartbeatClient final : public ClusterClient {
           .start_call<proto::NodeHeartbeatResponse>(
               request_, kHeartbeatTimeout,
               [this, index, now](const RpcResult<proto::NodeHeartbeatResponse>& result) {
+                if (result.error) last_failure_ = ": " + result.error->message;
                 if (result.status == RpcStatus::kOk && result.response.is_leader()) {
                   receive_response(index, result.response);
                   record_confirmations(result.response, now);
@@ -483,6 +491,9 @@ class HeartbeatClient final : public ClusterClient {
   void receive_delta(const proto::ClusterMapDelta& delta) {
     if (delta.version() <= map_->version || delta.base_version() > map_->version) return;
     if (!is_successor_map(delta)) return;
+    const std::string conflict = describe_version_conflict(
+        read_version_range(node_), decode_cluster_version(delta.required_cluster_version()));
+    if (!conflict.empty()) return exit_as_rejected(conflict);
     for (const proto::ClusterNodeRecord& node : delta.nodes()) {
       if (node.id() == node_.id() && node.process_token() == node_.process_token()) {
         receive_own_record(node);
@@ -542,6 +553,7 @@ class HeartbeatClient final : public ClusterClient {
       }
       installed_version_ = map->version;
       installed_abandonment_version_ = map->abandonment_version;
+      installed_required_version_ = map->required_version;
     }
   }
 
@@ -593,6 +605,7 @@ class HeartbeatClient final : public ClusterClient {
   uint32_t worker_count_ = 0;
   uint64_t installed_version_ = 0;
   uint64_t installed_abandonment_version_ = 0;
+  ClusterVersion installed_required_version_ = ClusterVersion::kUnassigned;
   // Equal to `map_` once that is set, and until then the map that the previous process saved.
   proto::SavedClusterMap newest_map_;
   bool is_newest_map_needed_ = false;
@@ -617,6 +630,7 @@ class HeartbeatClient final : public ClusterClient {
   // According to the last complete set of reports, and to the one that is being collected.
   bool has_running_statement_ = false;
   bool has_reported_statement_ = false;
+  uint64_t max_follower_lag_ = 0;
   uint64_t free_byte_count_ = 0;
   WaitQueue map_received_;
 
@@ -629,6 +643,7 @@ class HeartbeatClient final : public ClusterClient {
   // Idle heartbeats are omitted until then.
   TimePoint idle_deadline_ = TimePoint::min();
   TimePoint missing_leader_log_time_;
+  std::string last_failure_;
   proto::NodeHeartbeatRequest request_;
   size_t missing_report_count_ = 0;
   bool is_heartbeat_requested_ = false;

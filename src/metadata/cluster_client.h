@@ -23,6 +23,7 @@ struct NodeOptions {
   std::vector<std::string> controller_addresses;
   // Identifies `listen_address` in one network stack, so no two running processes have the same id.
   uint64_t listener_id = 0;
+  VersionRange supported_versions{};
 };
 
 // A serving primary's report on a shard whose membership differs from its placement, or that has a
@@ -61,6 +62,8 @@ struct LoopReport {
   // Workers: the lagging replicas that have caught up once since the process started.
   std::vector<ShardId> current_lagging_shards;
   std::vector<LaggingFollower> lagging_followers;
+  // Workers: the most committed entries that a member lacks, among the primaries here.
+  uint64_t max_follower_lag = 0;
   // Workers: a replica has a higher epoch than its shard has in the map.
   bool has_unmapped_epoch = false;
   // Coordinators: the newest snapshot in use. Workers: a bound on the timestamps served.

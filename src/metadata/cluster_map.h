@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/cluster_version.h"
 #include "common/ids.h"
 
 namespace tessera {
@@ -42,6 +43,7 @@ struct NodeInfo {
   Timestamp lost_timestamp_ceiling = 0;
   // The map version of that abandonment, or 0.
   uint64_t abandonment_version = 0;
+  VersionRange supported_versions{};
 };
 
 struct ShardPlacement {
@@ -63,7 +65,7 @@ struct ShardPlacement {
   // If not 0, a planned transfer: the primary drains the shard once this replica has caught up, and
   // then reports ShardProgress::is_drained so that the controller appoints it.
   NodeId transfer_target = 0;
-  // That transfer only returns the shard to its preferred primary, so it aborts no transaction.
+  // That transfer only returns the shard to its preferred primary, so it delays no writer.
   bool is_failback = false;
   // That transfer is from a primary that is about to exit, so it pauses writers for longer.
   bool is_handover = false;
@@ -104,6 +106,12 @@ struct ClusterMap {
   uint64_t departure_version = 0;
   // After a restore, the ids up to this block can be those of the backup's source.
   uint64_t skipped_id_block = 0;
+  // The cluster follows an archive, and refuses writes. Each change raises `skipped_id_block`.
+  bool is_standby = false;
+  // Every node reads the formats up to this version. It never decreases.
+  ClusterVersion cluster_version = ClusterVersion::kUnassigned;
+  // A process must support this version. It exceeds `cluster_version` during a finalization.
+  ClusterVersion required_version = ClusterVersion::kUnassigned;
 };
 
 // False if so many replicas of the shard are down or not current that no failover can restore it.

@@ -1,6 +1,8 @@
 #include "metadata/cluster_view.h"
 
 #include <algorithm>
+#include <map>
+#include <string_view>
 
 #include "common/metrics.h"
 
@@ -28,6 +30,23 @@ bool has_lost_coordinator(const ClusterMap& previous_map, const ClusterMap& map)
     const auto node = map.nodes.find(entry.first);
     return node == map.nodes.end() || node->second.rpc_address != entry.second.rpc_address;
   });
+}
+
+// Returns the coordinators that have failed with all workers of their zone. Their transactions keep
+// their locks until their connections close. One that fails alone can merely be slow.
+std::vector<NodeId> list_failed_coordinators(const ClusterMap& map) {
+  std::map<std::string_view, bool> has_live_worker;
+  for (const auto& [id, node] : map.nodes) {
+    if (node.role == NodeRole::kWorker && !node.zone.empty())
+      has_live_worker[node.zone] |= node.is_alive;
+  }
+  std::vector<NodeId> node_ids;
+  for (const auto& [id, node] : map.nodes) {
+    if (node.role != NodeRole::kCoordinator || node.is_alive) continue;
+    const auto zone = has_live_worker.find(node.zone);
+    if (zone != has_live_worker.end() && !zone->second) node_ids.push_back(id);
+  }
+  return node_ids;
 }
 
 }  // namespace
@@ -61,6 +80,7 @@ void ClusterView::install_map(std::shared_ptr<const ClusterMap> map, NodeId loca
   local_node_id_ = local_node_id;
   local_incarnation_ = local_incarnation;
   primary_peers_.assign(map_->shards.size(), nullptr);
+  rpc_node_.set_node_ids(local_node_id, list_failed_coordinators(*map_));
   update_map_metrics(*map_, local_node_id);
   for (Callback& listener : listeners_) listener();
   changed_.notify_all();

@@ -4,7 +4,9 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <deque>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
@@ -17,6 +19,12 @@ namespace {
 
 using Json = nlohmann::json;
 
+// etcd does not respond to a write that a member has forwarded to a failed leader. So the timeout
+// of a request follows the recent response times, and an operation is repeated at the next member.
+// This is the ratio of the longest timeout to the shortest.
+constexpr int kTimeoutRangeFactor = 6;
+constexpr int kResponseTimeFactor = 4;
+constexpr size_t kMaxAttemptsPerMember = 3;
 constexpr auto kProbeTimeout = 1s;
 constexpr const char* kCompactionPath = "/v3/kv/compaction";
 constexpr int kPageRecordCount = 32;
@@ -73,7 +81,18 @@ Json encode_transaction(const MetadataTransaction& transaction) {
       transaction.expected_value.empty()
           ? Json{{"target", "MOD"}, {"mod_revision", "0"}}
           : Json{{"target", "VALUE"}, {"value", absl::Base64Escape(transaction.expected_value)}});
-  return {{"compare", Json::array({condition})}, {"success", operations}};
+  const Json read = {{"request_range", {{"key", absl::Base64Escape(transaction.condition_key)}}}};
+  return {{"compare", Json::array({condition})},
+          {"success", operations},
+          {"failure", Json::array({read})}};
+}
+
+// True if the condition has failed because its key has the value that `transaction` gives it.
+bool has_written_condition_key(const MetadataTransaction& transaction, const Json& response) {
+  const auto written = transaction.values.find(transaction.condition_key);
+  const Json entries = response.at("responses").at(0).at("response_range").value("kvs", Json());
+  return written != transaction.values.end() && !entries.empty() &&
+         decode_bytes(entries.at(0), "value") == written->second;
 }
 
 class EtcdStore final : public MetadataStore {
@@ -81,9 +100,7 @@ class EtcdStore final : public MetadataStore {
   EtcdStore(EventLoop& loop, const std::vector<std::string>& addresses,
             const std::shared_ptr<const TlsContext>& tls_context,
             std::chrono::milliseconds request_timeout)
-      : loop_(loop),
-        tls_context_(tls_context),
-        maintenance_timeout_(std::max(request_timeout, kMinMaintenanceTimeout)) {
+      : loop_(loop), tls_context_(tls_context), max_timeout_(request_timeout) {
     TESSERA_CHECK(!addresses.empty(), "no etcd address");
     for (const std::string& address : addresses)
       members_.emplace_back(address, tls_context, request_timeout);
@@ -98,12 +115,18 @@ class EtcdStore final : public MetadataStore {
 
   Task<bool> write_records(MetadataTransaction transaction) override {
     bool is_written = false;
+    bool is_repetition = false;
     co_await run_operation([&] {
+      // Only the compaction has failed.
+      if (is_written) return;
       try {
+        const bool can_be_applied = std::exchange(is_repetition, true);
         const Json response = call_gateway("/v3/kv/txn", encode_transaction(transaction));
-        is_written = response.value("succeeded", false);
+        is_written = response.value("succeeded", false) ||
+                     (can_be_applied && has_written_condition_key(transaction, response));
         if (is_written) compact_history(transaction, get_revision(response));
       } catch (const QuotaError&) {
+        members_[member_index_].client.set_timeout(max_timeout_);
         reclaim_space();
         throw;
       }
@@ -116,7 +139,8 @@ class EtcdStore final : public MetadataStore {
     std::vector<MetadataStoreMember> results(members_.size());
     for (size_t index = 0; index < members_.size(); ++index) {
       results[index].address = members_[index].address;
-      probes.start_task(probe_member(members_[index]), results[index].is_alive);
+      probes.start_task(probe_member(members_[index], &Member::probe_client),
+                        results[index].is_alive);
     }
     co_await probes.wait_for_tasks();
     for (MetadataStoreMember& result : results) result.name = member_names_[result.address];
@@ -138,11 +162,11 @@ class EtcdStore final : public MetadataStore {
   };
 
   // Returns whether `member` responds. It lists the members even if it has no quorum.
-  Task<bool> probe_member(Member& member) {
+  Task<bool> probe_member(Member& member, HttpClient Member::* client) {
     try {
       Json response;
       co_await loop_.run_blocking(BlockingPool::kRead, [&] {
-        response = post_request(member.probe_client, "/v3/cluster/member/list", Json::object());
+        response = post_request(member.*client, "/v3/cluster/member/list", Json::object());
       });
       for (const Json& peer : response.at("members")) {
         for (const std::string& url : peer.value("clientURLs", std::vector<std::string>()))
@@ -155,18 +179,44 @@ class EtcdStore final : public MetadataStore {
     }
   }
 
-  // Runs `operation` on a blocking thread. If it throws, later operations use the next member.
-  Task<> run_operation(Callback operation) {
-    Member& member = members_[member_index_];
-    try {
-      co_await loop_.run_blocking(BlockingPool::kBackground, std::move(operation));
-      member.last_error.clear();
-    } catch (const std::exception& error) {
-      if (std::exchange(member.last_error, error.what()) != error.what()) {
-        spdlog::warn("request to etcd at {} failed: {}", member.address, error.what());
+  // Runs `operation` on a blocking thread. If it throws, it is repeated at the next member, for up
+  // to `max_timeout_`.
+  Task<> run_operation(std::function<void()> operation) {
+    const TimePoint deadline = loop_.get_time() + max_timeout_;
+    const std::chrono::milliseconds first_timeout = request_timeout_;
+    bool has_skipped_member = false;
+    for (size_t count = 0; count < kMaxAttemptsPerMember * members_.size(); ++count) {
+      if (loop_.get_time() >= deadline) break;
+      // A failed member would take the longer timeout. If a second one is slow too, all can be.
+      if (count > 0 && !has_skipped_member) {
+        members_[member_index_].client.set_timeout(first_timeout);
+        has_skipped_member = !co_await probe_member(members_[member_index_], &Member::client);
+        if (has_skipped_member) member_index_ = (member_index_ + 1) % members_.size();
       }
-      member_index_ = (member_index_ + 1) % members_.size();
+      const TimePoint start_time = loop_.get_time();
+      Member& member = members_[member_index_];
+      member.client.set_timeout(request_timeout_);
+      try {
+        co_await loop_.run_blocking(BlockingPool::kBackground, operation);
+        member.last_error.clear();
+        const auto duration =
+            std::chrono::ceil<std::chrono::milliseconds>(loop_.get_time() - start_time);
+        set_request_timeout(std::max(kResponseTimeFactor * duration, request_timeout_ * 7 / 8));
+        break;
+      } catch (const std::exception& error) {
+        if (std::exchange(member.last_error, error.what()) != error.what()) {
+          spdlog::warn("request to etcd at {} failed: {}", member.address, error.what());
+        }
+        member_index_ = (member_index_ + 1) % members_.size();
+        if (dynamic_cast<const QuotaError*>(&error) != nullptr) break;
+        if (loop_.get_time() - start_time >= request_timeout_)
+          set_request_timeout(request_timeout_ * 3 / 2);
+      }
     }
+  }
+
+  void set_request_timeout(std::chrono::milliseconds timeout) {
+    request_timeout_ = std::clamp(timeout, max_timeout_ / kTimeoutRangeFactor, max_timeout_);
   }
 
   Json call_gateway(const std::string& path, const Json& request) {
@@ -215,7 +265,8 @@ class EtcdStore final : public MetadataStore {
     for (const Member& member : members_) {
       revision = std::max<int64_t>(revision + 1, 1);
       try {
-        HttpClient client(member.address, maintenance_timeout_, tls_context_);
+        HttpClient client(member.address, std::max(max_timeout_, kMinMaintenanceTimeout),
+                          tls_context_);
         post_request(client, kCompactionPath,
                      {{"revision", std::to_string(revision)}, {"physical", true}});
         post_request(client, "/v3/maintenance/defragment", Json::object());
@@ -233,11 +284,12 @@ class EtcdStore final : public MetadataStore {
 
   EventLoop& loop_;
   const std::shared_ptr<const TlsContext> tls_context_;
-  std::chrono::milliseconds maintenance_timeout_;
+  const std::chrono::milliseconds max_timeout_;
   std::deque<Member> members_;
   // By client address.
   std::map<std::string, std::string> member_names_;
   size_t member_index_ = 0;
+  std::chrono::milliseconds request_timeout_ = max_timeout_;
   // The next compaction keeps the revisions from this one on.
   int64_t retained_revision_ = 0;
   size_t retained_byte_count_ = 0;

@@ -33,6 +33,9 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
   map.version = delta.version();
   map.departure_version = delta.departure_version();
   map.skipped_id_block = delta.skipped_id_block();
+  map.is_standby = delta.is_standby();
+  map.cluster_version = decode_cluster_version(delta.cluster_version());
+  map.required_version = decode_cluster_version(delta.required_cluster_version());
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {
     map.abandonment_version = std::max(map.abandonment_version, node.abandonment().map_version());
     map.lost_id_block = std::max(map.lost_id_block, node.abandonment().max_id_block());
@@ -55,7 +58,8 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
                             .is_abandoned = node.is_abandoned(),
                             .lost_id_block = node.abandonment().max_id_block(),
                             .lost_timestamp_ceiling = node.abandonment().max_timestamp(),
-                            .abandonment_version = node.abandonment().map_version()};
+                            .abandonment_version = node.abandonment().map_version(),
+                            .supported_versions = read_version_range(node)};
   }
   if (map.shards.empty()) map.shards.resize(delta.shard_count());
   for (const proto::ClusterShardRecord& shard : delta.shards()) {
@@ -89,6 +93,9 @@ void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap
   map.set_version(delta.version());
   map.set_departure_version(delta.departure_version());
   map.set_skipped_id_block(delta.skipped_id_block());
+  map.set_is_standby(delta.is_standby());
+  map.set_cluster_version(delta.cluster_version());
+  map.set_required_cluster_version(delta.required_cluster_version());
   map.set_shard_count(delta.shard_count());
   map.set_cluster_id(delta.cluster_id());
   map.set_term_token(delta.term_token());

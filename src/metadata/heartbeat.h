@@ -11,7 +11,6 @@
 
 namespace tessera {
 
-inline constexpr uint32_t kHeartbeatProtocolVersion = 7;
 inline constexpr Duration kHeartbeatInterval = 200ms;
 // The leader's promise that no controller abandons a worker for this long. A worker with that lease
 // therefore knows that it is not abandoned, even if the metadata store has been restored.

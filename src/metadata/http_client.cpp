@@ -27,6 +27,8 @@ class HttpClient::Connection {
         timeout_(timeout),
         tls_context_(std::move(tls_context)) {}
 
+  void set_timeout(std::chrono::milliseconds timeout) { timeout_ = timeout; }
+
   HttpResponse send_request(http::verb method, const std::string& path, std::string body) {
     http::request<http::string_body> request(method, path, 11, std::move(body));
     request.set(http::field::host, host_header_);
@@ -115,6 +117,10 @@ HttpClient::HttpClient(const std::string& address, std::chrono::milliseconds tim
     : connection_(std::make_unique<Connection>(address, timeout, tls_context)) {}
 
 HttpClient::~HttpClient() = default;
+
+void HttpClient::set_timeout(std::chrono::milliseconds timeout) {
+  connection_->set_timeout(timeout);
+}
 
 HttpResponse HttpClient::send_get(const std::string& path) {
   return connection_->send_request(http::verb::get, path, "");

@@ -22,6 +22,7 @@ class HttpClient {
              const std::shared_ptr<const TlsContext>& tls_context = nullptr);
   ~HttpClient();
 
+  void set_timeout(std::chrono::milliseconds timeout);
   // Both throw std::runtime_error if no complete response arrives.
   HttpResponse send_get(const std::string& path);
   HttpResponse send_post(const std::string& path, std::string json_body);

@@ -46,7 +46,8 @@ class MetadataStore {
   virtual Task<std::optional<MetadataRecords>> read_records(std::string prefix) = 0;
   // Returns true once the written records are durable. false means that the
   // condition failed or that the outcome is unknown: the transaction may have been applied, and
-  // may still be applied for as long as its condition holds.
+  // may still be applied for as long as its condition holds. The value that it writes to its
+  // `condition_key` must be unique, because that identifies it after a lost response.
   virtual Task<bool> write_records(MetadataTransaction transaction) = 0;
   // Contacts each server, and ends within about a second. One call can run beside another
   // operation.

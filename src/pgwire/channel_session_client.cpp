@@ -65,6 +65,14 @@ void ChannelSessionClient::send_notice(NoticeSeverity severity, const SqlError& 
   channel_.request_flush();
 }
 
+void ChannelSessionClient::send_notification(int32_t process_id, std::string_view channel,
+                                             std::string_view payload) {
+  // A rerun of the next cycle would discard the message.
+  channel_.release_cycle();
+  MessageWriter(output_, 'A').write_int32(process_id).write_string(channel).write_string(payload);
+  channel_.request_flush();
+}
+
 Task<> ChannelSessionClient::flush_output() {
   if (channel_.get_cycle_mark().is_held) throw make_rerun_error();
   if (!co_await channel_.flush_output()) throw make_disconnect_error();

@@ -20,6 +20,8 @@ class ChannelSessionClient : public SessionClient {
   void send_portal_suspended() override;
   void send_parameter_status(std::string_view name, std::string_view value) override;
   void send_notice(NoticeSeverity severity, const SqlError& notice) override;
+  void send_notification(int32_t process_id, std::string_view channel,
+                         std::string_view payload) override;
 
   [[nodiscard]] bool is_output_full() const override { return channel_.is_output_full(); }
   Task<> flush_output() override;

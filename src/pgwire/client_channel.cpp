@@ -158,18 +158,26 @@ bool ClientChannel::is_output_full() const {
 }
 
 void ClientChannel::request_flush() {
+  if (group_.loop.take_message_urgency()) write_output();
   if (is_linked()) return;
-  if (group_.flush_queue.empty()) {
-    group_.loop.defer_callback([&queue = group_.flush_queue] {
-      while (!queue.empty()) {
-        ClientChannel& channel = queue.front();
-        queue.pop_front();
-        channel.write_output();
-        channel.output_.release_memory(kMaxIdleBufferCapacity);
-      }
-    });
-  }
+  if (group_.flush_queue.empty())
+    group_.loop.defer_callback([&group = group_] { flush_channels(group); });
   group_.flush_queue.push_back(*this);
+}
+
+void ClientChannel::flush_channels(ChannelGroup& group) {
+  group.outputs.clear();
+  for (ClientChannel& channel : group.flush_queue) {
+    if (!channel.is_write_blocked_ && !channel.is_broken_ && !channel.output_.is_empty())
+      group.outputs.push_back({channel.stream_.get(), &channel.output_});
+  }
+  group.loop.get_network().write_outputs(group.outputs);
+  while (!group.flush_queue.empty()) {
+    ClientChannel& channel = group.flush_queue.front();
+    group.flush_queue.pop_front();
+    channel.write_output();
+    channel.output_.release_memory(kMaxIdleBufferCapacity);
+  }
 }
 
 Task<bool> ClientChannel::flush_output(TimePoint deadline, bool ends_at_input) {
@@ -210,7 +218,7 @@ void ClientChannel::rewind_cycle(const CycleMark& mark) {
   input.append_bytes(mark.input);
   input_ = std::move(input);
   output_.truncate_bytes(mark.output_size);
-  release_cycle();
+  mark_cycle();
 }
 
 TimePoint ClientChannel::compute_stall_deadline() const {

@@ -48,6 +48,10 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   void finish_login() { is_logging_in_ = false; }
   // Returns for how long the login has waited for the client, without its time in queues.
   [[nodiscard]] Duration get_client_wait_time() const;
+  // As in Stream. Call it before start_tls.
+  [[nodiscard]] SocketAddress get_endpoint(bool is_peer) const {
+    return stream_->get_endpoint(is_peer);
+  }
   [[nodiscard]] bool has_started_tls() const { return has_started_tls_; }
   // Whether the connection is encrypted or does not leave the machine.
   [[nodiscard]] bool is_confidential() const {
@@ -73,7 +77,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   [[nodiscard]] AdmissionQueue& get_admission_queue() const;
   ByteQueue& get_output() { return output_; }
   [[nodiscard]] bool is_output_full() const;
-  // Starts writing the output at the end of this loop iteration.
+  // Starts writing the output at the end of this loop iteration, or at once if it is urgent.
   void request_flush();
   // Waits until the stream has accepted all output. Returns false if the channel is broken or
   // `deadline` passes, and with `ends_at_input` also instead of waiting while has_input is true.
@@ -86,7 +90,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // As in SessionClient. It requires that the marked input has the whole cycle.
   bool try_hold_cycle();
   void release_cycle() { cycle_mark_ = {}; }
-  // Returns the input and the output of a held cycle to their marked positions.
+  // Returns the input and the output of a held cycle to their marked positions, and marks those.
   void rewind_cycle(const CycleMark& mark);
 
   // While `error` is not null, the methods above throw it instead of waiting for the client.
@@ -107,6 +111,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   std::optional<std::string_view> take_payload(size_t length_offset, size_t max_size);
   void throw_if_interrupted() const;
   [[nodiscard]] TimePoint compute_stall_deadline() const;
+  static void flush_channels(ChannelGroup& group);
   void write_output();
   void end_input();
 
@@ -151,6 +156,8 @@ struct ChannelGroup {
   LoginQueue login_queue;
   std::vector<char> read_buffer;
   boost::intrusive::list<ClientChannel, boost::intrusive::constant_time_size<false>> flush_queue;
+  // For ClientChannel::flush_channels.
+  std::vector<StreamOutput> outputs;
 };
 
 SqlError make_disconnect_error();

@@ -43,6 +43,10 @@ constexpr size_t kMinLargeMessageSize = size_t{64} << 10;
 
 using FormatList = absl::InlinedVector<WireFormat, 16>;
 
+SqlError make_shutdown_error() {
+  return {SqlState::kAdminShutdown, "terminating connection due to administrator command"};
+}
+
 bool can_start_transaction(char type) { return type == kQuery || type == kParse || type == kBind; }
 
 std::string_view read_name(MessageReader& reader) {
@@ -149,10 +153,7 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
     if (channel_.is_output_full() && !channel_.peek_input().starts_with(kSyncMessage) &&
         !co_await channel_.flush_output())
       co_return;
-    if (is_stopping_ && is_idle_) {
-      throw SqlError(SqlState::kAdminShutdown,
-                     "terminating connection due to administrator command");
-    }
+    if (is_stopping_ && is_idle_ && !channel_.peek_input().empty()) throw make_shutdown_error();
     if (is_idle_) channel_.mark_cycle();
     std::optional<FrontendMessage> message = take_message();
     std::exception_ptr refusal;
@@ -169,8 +170,9 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       }
     }
     if (!message) {
-      if (!co_await channel_.wait_for_input() && !(is_stopping_ && is_idle_)) co_return;
-      continue;
+      if (co_await channel_.wait_for_input()) continue;
+      if (is_stopping_ && is_idle_) throw make_shutdown_error();
+      co_return;
     }
     is_idle_ = false;
     const absl::Cleanup release_charge = [&] {
@@ -241,7 +243,7 @@ Task<> MessageDispatcher::wait_for_admission() {
 void MessageDispatcher::stop_when_idle() {
   is_stopping_ = true;
   session_.prepare_shutdown();
-  if (is_idle_) channel_.stop_input();
+  if (is_idle_ && std::exchange(was_idle_, true)) channel_.stop_input();
 }
 
 std::optional<FrontendMessage> MessageDispatcher::take_message() {

@@ -25,7 +25,9 @@ class MessageDispatcher {
   // Sends the first ReadyForQuery, with `status`, and handles messages until Terminate or the end
   // of the input. Throws SqlError, to be sent as FATAL, if a message has an invalid type or length.
   Task<> dispatch_messages(BlockStatus status);
-  // Makes dispatch_messages throw 57P01 once no request is running and no transaction is open.
+  // Makes dispatch_messages throw 57P01 at the next request outside a transaction, or after two
+  // calls have found the session idle. libpq takes an error that arrives with ReadyForQuery for a
+  // notice, so the client could not tell that its next statement has not run.
   void stop_when_idle();
 
  private:
@@ -53,6 +55,8 @@ class MessageDispatcher {
   // No message has been taken since a ReadyForQuery outside a transaction block.
   bool is_idle_ = true;
   bool is_stopping_ = false;
+  // At a call of stop_when_idle.
+  bool was_idle_ = false;
 };
 
 }  // namespace tessera

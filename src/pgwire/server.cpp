@@ -34,8 +34,11 @@ constexpr Duration kCloseTimeout = 5s;
 // running is canceled at this interval, so that none keeps waiting for a client that is gone.
 constexpr Duration kDisconnectCancelInterval = 50ms;
 constexpr Duration kDrainTimeout = 10s;
-// Also the time in which the last sessions' responses and commit notices are sent.
-constexpr Duration kDrainPollInterval = 20ms;
+// A login in progress gets this long to receive 57P03. After a closed connection instead, libpq
+// would not try its next host.
+constexpr Duration kLoginDrainTimeout = 1s;
+// Also the time in which an idle client reads its last response, and commit notices are sent.
+constexpr Duration kDrainPollInterval = 100ms;
 
 SqlError make_connection_limit_error(size_t limit) {
   return SqlError(SqlState::kTooManyConnections, "sorry, too many clients already")
@@ -149,15 +152,17 @@ class StreamPgwireServer : public PgwireServer {
     is_draining_ = true;
     listener_.reset();
     shared_listener_.reset();
-    for (LoopState& state : loop_states_) {
-      state.loop.post_callback([&state] {
-        for (const auto& [id, entry] : state.sessions) entry.dispatcher->stop_when_idle();
-      });
-    }
     EventLoop& loop = loop_states_[0].loop;
     const TimePoint deadline = loop.get_time() + kDrainTimeout;
+    const TimePoint login_deadline = loop.get_time() + kLoginDrainTimeout;
     for (bool has_sessions = true; has_sessions && loop.get_time() < deadline;) {
-      has_sessions = connection_count_ > 0;
+      has_sessions =
+          (pending_login_count_ > 0 && loop.get_time() < login_deadline) || connection_count_ > 0;
+      for (LoopState& state : loop_states_) {
+        state.loop.post_callback([&state] {
+          for (const auto& [id, entry] : state.sessions) entry.dispatcher->stop_when_idle();
+        });
+      }
       co_await loop.sleep_for(kDrainPollInterval);
     }
   }
@@ -258,6 +263,8 @@ class StreamPgwireServer : public PgwireServer {
                                                 size_t client_count) {
     const LoginTimer timer(state.loop, channel, options_.authentication_timeout,
                            [this] { return !has_free_descriptor(); });
+    SocketAddress client_address = channel.get_endpoint(/*is_peer=*/true);
+    SocketAddress server_address = channel.get_endpoint(/*is_peer=*/false);
     std::optional<SessionStartup> startup;
     {
       const auto cleartext_timeout =
@@ -266,11 +273,14 @@ class StreamPgwireServer : public PgwireServer {
     }
     if (!startup) co_return std::nullopt;
     if (auto refusal = check_descriptor_capacity(connection_count_ + 1)) throw *std::move(refusal);
+    startup->client_address = std::move(client_address);
+    startup->server_address = std::move(server_address);
     if (options_.is_tls_required && !channel.is_confidential()) {
       throw SqlError(SqlState::kInvalidAuthorizationSpecification,
                      "connections from other machines must use TLS")
           .with_hint("Connect with sslmode=verify-full or sslmode=require.");
     }
+    if (options_.check_started) options_.check_started(state.index);
     const std::string_view user = find_startup_parameter(*startup, "user");
     std::optional<ScramVerifier> verifier;
     if (user == options_.user) {
@@ -282,6 +292,11 @@ class StreamPgwireServer : public PgwireServer {
         channel, user, verifier.has_value(),
         verifier ? *verifier : make_mock_verifier(user, verifier_.server_key),
         absl::Base64Escape(generate_secret(kNonceSize)));
+    // libpq tries its next host only if 57P03 precedes AuthenticationOk.
+    if (is_draining_) {
+      throw SqlError(SqlState::kCannotConnectNow, "the database system is shutting down");
+    }
+    write_authentication_ok(channel);
     co_return startup;
   }
 
@@ -301,9 +316,6 @@ class StreamPgwireServer : public PgwireServer {
     co_await session->select_database(
         std::string(database.empty() ? find_startup_parameter(startup, "user") : database));
 
-    if (is_draining_) {
-      throw SqlError(SqlState::kCannotConnectNow, "the database system is shutting down");
-    }
     MessageDispatcher dispatcher(channel, *session, options_.max_message_size);
     state.sessions.emplace(key.process_id,
                            RegisteredSession{key.secret, session.get(), &dispatcher});

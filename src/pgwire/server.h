@@ -27,6 +27,9 @@ struct PgwireOptions {
   // password. It can be null.
   std::function<Task<std::optional<ScramVerifier>>(size_t loop_index, std::string user)>
       find_verifier;
+  // Runs on the connection's loop before each login, and throws 57P03 while the node is starting.
+  // It can be null.
+  std::function<void(size_t loop_index)> check_started;
   // Runs on the connection's loop for a CancelRequest that matches no session here. It can be null.
   std::function<Task<>(size_t loop_index, CancelKey key)> forward_cancel_request;
   // Runs on loop 0, and returns how many of the first loops a new connection can be assigned to.

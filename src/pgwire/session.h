@@ -11,6 +11,7 @@
 
 #include "common/sql_error.h"
 #include "runtime/event_loop.h"
+#include "runtime/socket_address.h"
 #include "runtime/task.h"
 
 namespace tessera {
@@ -64,6 +65,9 @@ class SessionClient {
   virtual void send_portal_suspended() = 0;
   virtual void send_parameter_status(std::string_view name, std::string_view value) = 0;
   virtual void send_notice(NoticeSeverity severity, const SqlError& notice) = 0;
+  // Call it only between cycles.
+  virtual void send_notification(int32_t /*process_id*/, std::string_view /*channel*/,
+                                 std::string_view /*payload*/) {}
 
   // Backpressure: between batches of rows, the session awaits flush_output if is_output_full.
   [[nodiscard]] virtual bool is_output_full() const = 0;
@@ -213,6 +217,10 @@ struct SessionStartup {
   // All name-value pairs of StartupMessage in their order, with "user", "database" and "options",
   // and without protocol extensions ("_pq_.").
   std::vector<std::pair<std::string, std::string>> parameters;
+  SocketAddress client_address{};
+  SocketAddress server_address{};
+  // The server runs the session for "user", who need not be allowed to log in.
+  bool is_background = false;
 };
 
 // Creates the sessions of authenticated clients.

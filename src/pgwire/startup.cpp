@@ -129,7 +129,10 @@ Task<> authenticate_client(ClientChannel& channel, std::string_view user, bool i
                    user);
   }
   MessageWriter(output, 'R').write_int32(kAuthenticationSaslFinal).write_bytes(signature);
-  MessageWriter(output, 'R').write_int32(kAuthenticationOk);
+}
+
+void write_authentication_ok(ClientChannel& channel) {
+  MessageWriter(channel.get_output(), 'R').write_int32(kAuthenticationOk);
 }
 
 }  // namespace tessera

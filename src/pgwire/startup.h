@@ -20,9 +20,10 @@ Task<std::variant<SessionStartup, CancelKey>> read_startup_request(ClientChannel
 // Returns the last value of parameter `name`, or an empty string.
 std::string_view find_startup_parameter(const SessionStartup& startup, std::string_view name);
 
-// Runs a SCRAM exchange up to AuthenticationOk. Throws SqlError, to be sent as FATAL. The exchange
-// does not reveal whether `user` or the password was wrong.
+// Runs a SCRAM exchange up to AuthenticationSASLFinal. Throws SqlError, to be sent as FATAL. The
+// exchange does not reveal whether `user` or the password was wrong.
 Task<> authenticate_client(ClientChannel& channel, std::string_view user, bool is_known_user,
                            const ScramVerifier& verifier, std::string server_nonce);
+void write_authentication_ok(ClientChannel& channel);
 
 }  // namespace tessera

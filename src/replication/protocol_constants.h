@@ -8,8 +8,6 @@
 
 namespace tessera {
 
-inline constexpr uint32_t kReplicationProtocolVersion = 5;
-
 // The period of each loop's timer, which drives retries, heartbeats and commit notices.
 inline constexpr Duration kReplicationTickInterval = 100ms;
 // For a loop that has served nothing for kCeilingIdleTimeout. Its leases expire in between.
@@ -31,7 +29,7 @@ constexpr Duration add_drift_margin(Duration duration) { return duration + durat
 // A primary stops serving once no majority has responded to a request of this age or less.
 inline constexpr Duration kMajorityLossTimeout = 2s;
 
-// A loop in use raises its timestamp ceiling to kCeilingStep above its clock whenever less than
+// A loop in use raises its timestamp ceiling to at most kCeilingStep above its clock when less than
 // kCeilingHeadroom remains. It stops doing so kCeilingIdleTimeout after the last has_lease call.
 inline constexpr Timestamp kCeilingStep = Duration(2s).count();
 inline constexpr Timestamp kCeilingHeadroom = Duration(1s).count();

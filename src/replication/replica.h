@@ -66,6 +66,9 @@ class Replica {
   [[nodiscard]] virtual LogIndex get_applied_index() const = 0;
   // On a primary, the last entry that all replicas have synced, dead ones and learners included.
   [[nodiscard]] virtual LogIndex get_replicated_index() const = 0;
+  // On a primary, the epoch of the log's last entry before its own, and otherwise 0. No primary has
+  // served in an epoch between the two.
+  [[nodiscard]] virtual Epoch get_predecessor_epoch() const { return 0; }
 };
 
 // The replicated state of one shard. Its durable form is the result of save_state plus its writes
@@ -97,14 +100,12 @@ class ShardStateMachine {
   // has applied its whole log.
   virtual void stop_primary() = 0;
 
-  // A planned transfer uses the next seven, only between start_primary and stop_primary. The
+  // A planned transfer uses the next six, only between start_primary and stop_primary. The
   // defaults suit a state machine without transactions.
   // Returns the start time of the oldest transaction that a drain would have to wait for.
   virtual std::optional<TimePoint> find_oldest_transaction_start(bool /*allows_migration*/) {
     return std::nullopt;
   }
-  // Whether it has locks that outlast transactions, and so would keep every drain from succeeding.
-  virtual bool has_session_locks() { return false; }
   // While draining, the shard admits only transactions that have started before the drain.
   virtual void set_draining(bool /*is_draining*/) {}
   // The current drain stops admitting those too.
@@ -146,8 +147,8 @@ struct ReplicationOptions {
   size_t segment_size = size_t{64} << 20;
   // A checkpoint starts after this many bytes have been logged since the previous one.
   size_t checkpoint_interval_bytes = size_t{512} << 20;
-  // Applied entries stay in memory for lagging replicas, up to this many bytes per worker. A
-  // replica that lags further catches up by a shard copy.
+  // Applied entries stay in memory for lagging replicas, up to this many bytes per worker. Further
+  // ones go to a temporary file, until a shard copy would be smaller.
   size_t retained_entry_bytes = size_t{512} << 20;
   // In addition, the worker keeps about this many bytes for the receivers of copies. A move slows
   // the shard's writers to stay within it, and any excess goes to a temporary file.
@@ -155,7 +156,7 @@ struct ReplicationOptions {
   // While its store is overloaded, a loop with this many unapplied bytes asks for no more entries.
   size_t unapplied_entry_bytes = size_t{64} << 20;
   // Limits the sum of the shard copies that this worker sends and receives.
-  uint64_t copy_bytes_per_second = uint64_t{200} << 20;
+  uint64_t copy_bytes_per_second = uint64_t{500} << 20;
 };
 
 struct TimeLeaseUpdate {

@@ -241,10 +241,7 @@ template <typename Request>
 bool ReplicationLoop::check_request(const Request& request, RpcCaller caller,
                                     const std::optional<std::vector<ShardAppend>>& appends) {
   std::string reason;
-  if (request.version() != kReplicationProtocolVersion) {
-    reason = fmt::format("its protocol version is {}; expected {}", request.version(),
-                         kReplicationProtocolVersion);
-  } else if (!is_recovered_) {
+  if (!is_recovered_) {
     reason = "the worker is starting";
   } else if (request.receiver_id() != view_.get_local_node_id() ||
              request.receiver_incarnation() != view_.get_local_incarnation()) {
@@ -344,7 +341,10 @@ void ReplicationLoop::fill_report(LoopReport& report) {
   report.is_starting |= !is_recovered_;
   if (!view_.has_map()) return;
   report.max_timestamp = std::max(report.max_timestamp, ceiling_.get_requested_ceiling());
-  for (const ShardReplica* replica : replicas_) {
+  for (ShardReplica* replica : replicas_) {
+    if (replica->is_serving())
+      report.max_follower_lag =
+          std::max(report.max_follower_lag, replica->get_primary()->find_max_follower_lag());
     report.max_epoch = std::max(report.max_epoch, replica->get_epoch());
     report.has_unmapped_epoch |= replica->get_epoch() > replica->get_placement().epoch;
   }

@@ -51,6 +51,7 @@ void RpcConnection::send_handshake(std::unique_ptr<Stream> stream, proto::RpcHan
 void RpcConnection::start_incoming(std::unique_ptr<Stream> stream,
                                    const proto::RpcHandshake& handshake) {
   peer_cluster_id_ = handshake.cluster_id();
+  peer_node_id_ = handshake.node_id();
   is_incoming_ = true;
   is_established_ = true;
   stream_ = std::move(stream);
@@ -134,11 +135,14 @@ void RpcConnection::schedule_receive_timeout() {
       });
 }
 
-void RpcConnection::check_keepalive() {
+void RpcConnection::check_keepalive(bool has_peer_failed) {
   if (!is_established_ || is_closed_ || (!uses_keepalives_ && pending_calls_.empty())) return;
   const Duration silent_duration = ++silent_interval_count_ * kRpcKeepaliveInterval;
-  if (has_receive_timeout_expired(silent_duration))
+  // A running peer writes in at least every other interval.
+  if (has_receive_timeout_expired(silent_duration) ||
+      (has_peer_failed && silent_duration > 2 * kRpcKeepaliveInterval)) {
     return close_connection(make_receive_timeout_error());
+  }
   if (!uses_keepalives_) return;
   if (!is_incoming_ && silent_duration == kRpcReceiveTimeout) schedule_receive_timeout();
   if (!is_incoming_ && pending_calls_.empty() &&
@@ -261,17 +265,26 @@ void RpcConnection::finish_call(uint64_t request_id, RpcStatus status, std::stri
 }
 
 void RpcConnection::schedule_flush() {
-  if (is_flush_scheduled_ || is_write_blocked_ || !is_established_ || is_closed_) return;
-  is_flush_scheduled_ = true;
+  const bool is_urgent = loop_.take_message_urgency();
+  if (is_write_blocked_ || !is_established_ || is_closed_) return;
+  if (is_urgent) {
+    flush_output();
+    if (!is_closed_) stream_->expedite_output();
+    return;
+  }
+  if (std::exchange(is_flush_scheduled_, true)) return;
   // Deferring twice lets the messages of other deferred callbacks join this write.
   loop_.defer_callback([this] {
-    if (!is_closed_) loop_.defer_callback([this] { flush_output(); });
+    if (!is_closed_)
+      loop_.defer_callback([this] {
+        is_flush_scheduled_ = false;
+        flush_output();
+      });
   });
 }
 
 void RpcConnection::flush_output() {
-  is_flush_scheduled_ = false;
-  if (is_closed_) return;
+  if (is_closed_ || is_write_blocked_) return;
   const size_t queued_byte_count = output_.get_size();
   if (!output_.write_to_stream(*stream_)) return close_connection({std::string(kClosedByPeer)});
   has_written_in_interval_ = true;

@@ -64,7 +64,7 @@ class RpcConnection : private StreamObserver {
   void send_error(uint64_t request_id, const SqlError& error);
   // Call it once per kRpcKeepaliveInterval. Silence is counted in calls, not in time, so a stall of
   // the local loop counts as one interval.
-  void check_keepalive();
+  void check_keepalive(bool has_peer_failed);
   // For both sides of a connection whose requests get a response at once and leave no state. Only a
   // pending call then needs the other side to send anything.
   void disable_keepalives() { uses_keepalives_ = false; }
@@ -73,6 +73,8 @@ class RpcConnection : private StreamObserver {
 
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   [[nodiscard]] uint64_t get_peer_cluster_id() const { return peer_cluster_id_; }
+  // 0 for an outgoing connection.
+  [[nodiscard]] NodeId get_peer_node_id() const { return peer_node_id_; }
   [[nodiscard]] bool is_incoming() const { return is_incoming_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   // Stays true after the connection has closed.
@@ -121,6 +123,7 @@ class RpcConnection : private StreamObserver {
   absl::flat_hash_map<uint64_t, PendingCall> pending_calls_;
   uint64_t next_request_id_ = 1;
   uint64_t peer_cluster_id_ = 0;
+  NodeId peer_node_id_ = 0;
   TimerId handshake_timer_id_ = 0;
   TimerId read_timer_id_ = 0;
   TimerId receive_timer_id_ = 0;

@@ -11,6 +11,7 @@
 
 namespace tessera {
 
+// Nodes of different values cannot communicate, so a change needs a ClusterVersion instead.
 inline constexpr uint32_t kRpcProtocolVersion = 3;
 inline constexpr size_t kMaxRpcPayloadSize = size_t{256} << 20;
 // The limit before the handshake has succeeded.

@@ -9,7 +9,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "common/ids.h"
 #include "common/sql_error.h"
 #include "runtime/runtime.h"
 
@@ -143,6 +145,9 @@ class RpcNode {
   virtual void close_connections(const std::string& address) = 0;
   // While `address` is blocked, new requests to it fail with kNotDelivered.
   virtual void set_address_blocked(const std::string& address, bool is_blocked) = 0;
+  // Later handshakes carry `local_node_id`. The incoming connections of `failed_node_ids` close
+  // once they have missed a keepalive, instead of after kRpcReceiveTimeout.
+  virtual void set_node_ids(NodeId local_node_id, std::vector<NodeId> failed_node_ids) = 0;
 
   // Registers `handler(Request, RpcCaller)`, which is called in arrival order and must not throw.
   template <typename Request, typename Handler>

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/cluster_version.h"
 #include "rpc/busy_peer_tracker.h"
 #include "rpc/rpc_node.h"
 #include "rpc/shared_link_pool.h"
@@ -126,6 +127,13 @@ class StreamRpcServer : public RpcServer {
       return fmt::format("protocol_version is {}; expected {}", message.protocol_version(),
                          kRpcProtocolVersion);
     }
+    if (const VersionRange range = read_version_range(message);
+        !range.overlaps_range(supported_versions_)) {
+      return fmt::format(
+          "the connecting binary is too {}: it supports the cluster versions {}, and this node {}",
+          range.max < supported_versions_.min ? "old" : "new", format_version_range(range),
+          format_version_range(supported_versions_));
+    }
     if (message.cluster_name() != cluster_name_) {
       return fmt::format("cluster_name is \"{}\"; expected \"{}\"",
                          absl::CHexEscape(message.cluster_name().substr(0, 256)), cluster_name_);
@@ -145,6 +153,7 @@ class StreamRpcServer : public RpcServer {
 
   EventLoop& loop_;
   const std::string cluster_name_;
+  const VersionRange supported_versions_ = get_supported_versions();
   // The last one is that of the monitor loop.
   std::vector<std::unique_ptr<StreamRpcNode>> nodes_;
   std::optional<BusyPeerTracker> busy_peers_;

@@ -88,6 +88,14 @@ class SharedLink::ChannelStream : public Stream {
     return {accepted.size(), false};
   }
 
+  void expedite_output() override {
+    std::unique_lock lock(link_->mutex_);
+    if (!channel_->is_queued || is_closed()) return;
+    link_->has_urgent_output_ = true;
+    lock.unlock();
+    link_->write_from_loop(*channel_->loop);
+  }
+
  private:
   [[nodiscard]] bool is_closed() const { return link_->is_closed_ || channel_->is_closed_by_peer; }
 
@@ -328,9 +336,13 @@ bool SharedLink::build_batch(TimePoint now) {
   const std::lock_guard lock(mutex_);
   if (send_queue_.empty()) return false;
   if (queued_byte_count_ < kFullBatchSize) {
-    if (now < pacer_.get_next_write_time()) return false;
-    pacer_.record_write(now);
+    if (now >= pacer_.get_next_write_time()) {
+      pacer_.record_write(now);
+    } else if (!has_urgent_output_) {
+      return false;
+    }
   }
+  has_urgent_output_ = false;
   BatchClocks clocks{.sender_clock = get_microseconds(now),
                      .utilization_percent = utilization_percent_};
   if (clock_offset_) clocks.echoed_clock = clocks.sender_clock + *clock_offset_;

@@ -123,6 +123,8 @@ class SharedLink : public std::enable_shared_from_this<SharedLink>, private Stre
   std::optional<TimePoint> receive_time_;
   // While it is true, a callback, a timer or handle_writable will write the queued bytes.
   bool is_flush_pending_ = false;
+  // The next batch is not paced.
+  bool has_urgent_output_ = false;
   bool is_closed_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/cluster_version.h"
 #include "rpc/busy_peer_tracker.h"
 #include "rpc/transport.pb.h"
 #include "runtime/socket_address.h"
@@ -74,9 +75,11 @@ class StreamRpcNode::Peer : public RpcPeer {
     if (is_failure_detection_loop(loop_index_)) connection_->disable_keepalives();
     proto::RpcHandshake handshake;
     handshake.set_protocol_version(kRpcProtocolVersion);
+    write_version_range(get_supported_versions(), handshake);
     handshake.set_cluster_name(node_.cluster_name_);
     handshake.set_loop_index(loop_index_);
     handshake.set_cluster_id(node_.cluster_id_);
+    handshake.set_node_id(node_.local_node_id_);
     // Failure detection must not depend on a busy loop. On loopback, the wakeup of a second
     // thread would be a large part of the round trip (journal/transport.md).
     const bool is_shared =
@@ -128,6 +131,11 @@ void StreamRpcNode::set_address_blocked(const std::string& address, bool is_bloc
   } else {
     blocked_addresses_.erase(address);
   }
+}
+
+void StreamRpcNode::set_node_ids(NodeId local_node_id, std::vector<NodeId> failed_node_ids) {
+  local_node_id_ = local_node_id;
+  failed_node_ids_ = std::move(failed_node_ids);
 }
 
 void StreamRpcNode::add_disconnect_handler(absl::AnyInvocable<void(ConnectionId)> handler) {
@@ -224,7 +232,10 @@ void StreamRpcNode::schedule_keepalive_check() {
   const TimePoint interval_start = now - now.time_since_epoch() % kRpcKeepaliveInterval;
   keepalive_timer_id_ = loop_.start_timer(interval_start + kRpcKeepaliveInterval, [this] {
     keepalive_timer_id_ = 0;
-    for (const auto& [connection_id, connection] : connections_) connection->check_keepalive();
+    for (const auto& [connection_id, connection] : connections_) {
+      connection->check_keepalive(
+          std::ranges::count(failed_node_ids_, connection->get_peer_node_id()) > 0);
+    }
     if (!connections_.empty()) schedule_keepalive_check();
   });
 }

@@ -32,6 +32,7 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   RpcPeer& get_peer(const std::string& address, uint32_t loop_index) override;
   void close_connections(const std::string& address) override;
   void set_address_blocked(const std::string& address, bool is_blocked) override;
+  void set_node_ids(NodeId local_node_id, std::vector<NodeId> failed_node_ids) override;
   void add_disconnect_handler(absl::AnyInvocable<void(ConnectionId)> handler) override;
   void send_response(RpcCaller caller, const RpcMessage& response) override;
   void send_error(RpcCaller caller, const SqlError& error) override;
@@ -64,6 +65,8 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   SharedLinkPool* const link_pool_;
   BusyPeerTracker* busy_peers_ = nullptr;
   std::atomic<uint64_t> cluster_id_ = 0;
+  NodeId local_node_id_ = 0;
+  std::vector<NodeId> failed_node_ids_;
   std::vector<char> read_buffer_;
   // These two have stable addresses, because a running handler can register another.
   absl::node_hash_map<MethodId, RawHandler> handlers_;

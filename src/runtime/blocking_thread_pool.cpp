@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "runtime/core_binding.h"
 
 namespace tessera {
 
@@ -57,6 +58,7 @@ void BlockingThreadPool::stop_threads() {
 void BlockingThreadPool::run_thread() {
   set_current_thread_name(thread_name_);
   set_current_thread_priority(priority_);
+  CoreBinding::reset_inherited_affinity();
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_thread_count_;

@@ -8,14 +8,17 @@ namespace {
 // A loop is active after this many short waits, so an idle node never polls.
 constexpr int kActiveWaitCount = 32;
 constexpr Duration kContentionDuration = 100ms;
+// The next holders use other loops, so this covers many hold times.
+constexpr Duration kUrgencyDuration = 25ms;
 constexpr Duration kUtilizationWindow = 10ms;
 constexpr int kMinUtilizationPercent = 50;
 
 }  // namespace
 
 Duration BusyPollPolicy::get_poll_duration(TimePoint now) const {
-  const bool should_poll = is_active() && now >= contention_end_time_ &&
-                           (has_high_utilization_ || group_.active_loop_count == 1);
+  const bool should_poll =
+      is_active() && now >= contention_end_time_ &&
+      (has_high_utilization_ || has_urgent_work(now) || group_.active_loop_count == 1);
   return should_poll ? group_.poll_duration : 0ns;
 }
 
@@ -32,6 +35,10 @@ void BusyPollPolicy::record_wait(TimePoint start_time, TimePoint end_time) {
   has_high_utilization_ = window - window_wait_time_ >= window / 100 * kMinUtilizationPercent;
   window_start_time_ = end_time;
   window_wait_time_ = 0ns;
+}
+
+void BusyPollPolicy::record_urgent_work(TimePoint now) {
+  urgency_end_time_ = now + kUrgencyDuration;
 }
 
 void BusyPollPolicy::record_contention(TimePoint now) {

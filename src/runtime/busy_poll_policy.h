@@ -17,8 +17,9 @@ struct BusyPollGroup {
 // Decides whether an event loop polls before it sleeps. Private to src/runtime.
 //
 // Polling saves the delay of a wakeup and uses the rest of a core. A loop whose waits are short
-// polls if that rest is small, or if it is the only such loop of its process, as with a single
-// client. Other loops sleep, so that CPU usage follows the load (journal/cores-follow-load.md).
+// polls if that rest is small, if it is the only such loop of its process, as with a single
+// client, or if it serves the holders of a hot lock. Other loops sleep, so that CPU usage follows
+// the load (journal/cores-follow-load.md).
 class BusyPollPolicy {
  public:
   // A longer wait is not short, and a longer pause between two polls is contention.
@@ -30,6 +31,9 @@ class BusyPollPolicy {
   [[nodiscard]] Duration get_poll_duration(TimePoint now) const;
   // The interval includes both polling and sleeping.
   void record_wait(TimePoint start_time, TimePoint end_time);
+  // See EventLoop::expedite_next_message.
+  void record_urgent_work(TimePoint now);
+  [[nodiscard]] bool has_urgent_work(TimePoint now) const { return now < urgency_end_time_; }
   // Suspends polling, because another thread has needed the core.
   void record_contention(TimePoint now);
 
@@ -40,6 +44,7 @@ class BusyPollPolicy {
   // Grows with each short wait, and is halved by a long one.
   int short_wait_count_ = 0;
   TimePoint contention_end_time_ = TimePoint::min();
+  TimePoint urgency_end_time_ = TimePoint::min();
   TimePoint window_start_time_;
   Duration window_wait_time_{};
   // Refers to the last complete window.

@@ -70,12 +70,16 @@ void EpollLoop::run_iteration() {
   set_resume_time(now);
   poller_.dispatch_events();
   utilization_meter_.advance_window(now);
+  // The holder of a hot lock must not wait for one core while another is idle.
+  thread_.get_core_binding().update_binding(
+      now, busy_poll_policy_.has_urgent_work(now) ? 0 : utilization_meter_.get_percent());
   memory_watchers_.dispatch_events(now);
   run_posted_callbacks();
   timers_.run_expired(get_time(), is_running_);
   ready_queue_.run_all(is_running_);
   if (!background_queue_.is_empty()) run_background_slices();
   const TimePoint end_time = get_time();
+  if (take_urgent_work()) busy_poll_policy_.record_urgent_work(end_time);
   background_share_.record_busy_time(end_time - now);
   if (background_share_.advance_window(end_time, get_short_request_count()))
     publish_background_share(end_time, background_share_.get_share());

@@ -98,12 +98,20 @@ class EventLoop {
   // Reports that the running task causes several times its own work elsewhere, as a log entry does
   // on the followers and in the stores. If it is a long task, its slice counts accordingly.
   void record_indirect_work() { has_indirect_work_ = true; }
+  // Reports that many transactions wait for the running task's next message, as for the holder of a
+  // hot lock. It is written at once instead of in a batch, and the loop avoids sleeping for a
+  // while.
+  void expedite_next_message() { is_next_message_urgent_ = has_urgent_work_ = true; }
+  // For the writer of a message.
+  bool take_message_urgency() { return std::exchange(is_next_message_urgent_, false); }
   // No running task has started or resumed before this time.
   [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
 
  protected:
   // Returns whether record_indirect_work has been called since the last call.
   bool take_indirect_work() { return std::exchange(has_indirect_work_, false); }
+  // The same for expedite_next_message.
+  bool take_urgent_work() { return std::exchange(has_urgent_work_, false); }
   void set_resume_time(TimePoint time) { resume_time_ = time; }
   [[nodiscard]] uint64_t get_short_request_count() const { return short_request_count_; }
   virtual void post_background(Duration /*used_time*/, Callback resume) {
@@ -119,6 +127,8 @@ class EventLoop {
   uint64_t short_request_count_ = 0;
   TimePoint resume_time_;
   bool has_indirect_work_ = false;
+  bool is_next_message_urgent_ = false;
+  bool has_urgent_work_ = false;
 };
 
 }  // namespace tessera

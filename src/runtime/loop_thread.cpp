@@ -161,6 +161,7 @@ void LoopThread::run_standby() {
     if (thread_count_ > kMaxWeightedThreadCount) priority = ThreadPriority::kIdle;
   }
   if (!has_loop) return;
+  core_binding_.release_thread();
   set_thread_priority(carrier_id_, priority);
   set_current_thread_name(thread_name_);
   carry_loop();

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "runtime/computation.h"
+#include "runtime/core_binding.h"
 
 namespace tessera {
 
@@ -34,6 +35,8 @@ class LoopThread {
   void run_body(std::string thread_name, absl::FunctionRef<void()> body);
   // Implements EventLoop::start_computation. Only `body` may call it.
   bool start_computation(Computation& computation);
+  // Only `body` may use it.
+  CoreBinding& get_core_binding() { return core_binding_; }
   // Whether the carrier is running or waiting for a core. Thread-safe.
   [[nodiscard]] bool is_runnable() const;
   // Whether there are threads besides the carrier and its standby. Thread-safe.
@@ -61,6 +64,7 @@ class LoopThread {
   Computation* computation_ = nullptr;
   bool has_computation_ended_ = false;
   uint64_t computation_count_ = 0;
+  CoreBinding core_binding_;
   std::atomic<pid_t> carrier_id_ = 0;
   clockid_t carrier_clock_{};
   // See LoopClaim.

@@ -11,6 +11,7 @@
 
 #include "common/error_cause.h"
 #include "runtime/event_loop.h"
+#include "runtime/socket_address.h"
 
 namespace tessera {
 
@@ -44,6 +45,8 @@ class Stream {
   virtual IoResult read_bytes(std::span<char> buffer) = 0;
   // The bytes that it does not accept must be the start of the next call's `data`.
   virtual IoResult write_bytes(std::string_view data) = 0;
+  // Sends the accepted bytes without waiting for a larger batch.
+  virtual void expedite_output() {}
   // From now on, write_bytes accepts nothing while `byte_count` accepted bytes wait to be sent.
   virtual void limit_unsent_bytes(size_t /*byte_count*/) {}
   // While the events are disabled, write_bytes does not use the loop and causes no handle_writable.
@@ -52,6 +55,16 @@ class Stream {
   // Returns a text that both ends of a loopback connection compute alike, and that no other open
   // connection has. It is empty if the stream is not a plain loopback connection.
   [[nodiscard]] virtual std::string get_loopback_id() const { return ""; }
+  // The result has an empty host unless the stream is a TCP connection.
+  [[nodiscard]] virtual SocketAddress get_endpoint(bool /*is_peer*/) const { return {}; }
+};
+
+class ByteQueue;
+
+// The bytes that are due for `stream`.
+struct StreamOutput {
+  Stream* stream = nullptr;
+  ByteQueue* bytes = nullptr;
 };
 
 // Accepts connections until it is destroyed.
@@ -96,6 +109,10 @@ class Network {
   // Calls `callback` once, later, unless the loop stops first.
   virtual void connect_stream(const std::string& address, Duration timeout,
                               ConnectCallback callback) = 0;
+  // Consumes a prefix of each output, which can be empty, at less cost than one write_bytes each.
+  // The caller passes the remainders to write_bytes, which also reports a close. The streams
+  // differ.
+  virtual void write_outputs(std::span<const StreamOutput> /*outputs*/) {}
   // Returns the share of the recent time in which the loop had foreground work, from 0 to 100.
   [[nodiscard]] virtual uint8_t get_utilization_percent() const { return 0; }
 };

@@ -13,6 +13,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
+#include <algorithm>
 #include <cerrno>
 #include <optional>
 #include <set>
@@ -22,6 +23,7 @@
 #include <vector>
 
 #include "runtime/epoll_loop.h"
+#include "runtime/send_ring.h"
 #include "runtime/shared_socket.h"
 #include "runtime/socket_address.h"
 
@@ -40,8 +42,11 @@ constexpr size_t kMaxAcceptCountPerIteration = 32;
 constexpr Duration kMaxSharedAcceptDelay = 1ms;
 // Each of them then takes this fraction of the queue, so that a burst needs few rounds.
 constexpr size_t kSharedQueueDivisor = 8;
+// A loop at light load needs no SendRing.
+constexpr size_t kMinBatchedOutputCount = 4;
+constexpr uint32_t kBatchCountPerCoreSample = 64;
 
-class TcpStream : public Stream, private DescriptorWatcher {
+class TcpStream final : public Stream, private DescriptorWatcher {
  public:
   explicit TcpStream(int descriptor) : descriptor_(descriptor) {
     set_option(IPPROTO_TCP, TCP_NODELAY, 1);
@@ -86,6 +91,15 @@ class TcpStream : public Stream, private DescriptorWatcher {
     return {byte_count, false};
   }
 
+  SendRing::Send create_send(ByteQueue& bytes) {
+    if (batch_count_++ % kBatchCountPerCoreSample == 0) {
+      // On loopback, that is the core of the peer's thread.
+      socklen_t size = sizeof(incoming_core_);
+      ::getsockopt(descriptor_, SOL_SOCKET, SO_INCOMING_CPU, &incoming_core_, &size);
+    }
+    return {descriptor_, &bytes, incoming_core_};
+  }
+
   void set_writable_events_enabled(bool is_enabled) override { has_writable_events_ = is_enabled; }
   void limit_unsent_bytes(size_t byte_count) override {
     set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(byte_count));
@@ -93,17 +107,29 @@ class TcpStream : public Stream, private DescriptorWatcher {
 
   [[nodiscard]] std::string get_loopback_id() const override {
     std::set<std::string> endpoints;
-    for (const auto read_address : {::getsockname, ::getpeername}) {
-      tcp::endpoint endpoint;
-      socklen_t size = endpoint.capacity();
-      if (read_address(descriptor_, endpoint.data(), &size) != 0) return "";
-      if (!endpoint.address().is_loopback()) return "";
-      endpoints.insert(fmt::format("{}:{}", endpoint.address().to_string(), endpoint.port()));
+    for (const bool is_peer : {false, true}) {
+      const std::optional<tcp::endpoint> endpoint = read_endpoint(is_peer);
+      if (!endpoint || !endpoint->address().is_loopback()) return "";
+      endpoints.insert(fmt::format("{}:{}", endpoint->address().to_string(), endpoint->port()));
     }
     return fmt::to_string(fmt::join(endpoints, " "));
   }
 
+  [[nodiscard]] SocketAddress get_endpoint(bool is_peer) const override {
+    const std::optional<tcp::endpoint> endpoint = read_endpoint(is_peer);
+    if (!endpoint) return {};
+    return {endpoint->address().to_string(), endpoint->port()};
+  }
+
  private:
+  [[nodiscard]] std::optional<tcp::endpoint> read_endpoint(bool is_peer) const {
+    tcp::endpoint endpoint;
+    socklen_t size = endpoint.capacity();
+    if ((is_peer ? ::getpeername : ::getsockname)(descriptor_, endpoint.data(), &size) != 0)
+      return std::nullopt;
+    return endpoint;
+  }
+
   void handle_event(Event event) override {
     if (event == kWritable) return observer_->handle_writable();
     may_have_input_ = true;
@@ -115,6 +141,8 @@ class TcpStream : public Stream, private DescriptorWatcher {
 
   const int descriptor_;
   StreamObserver* observer_ = nullptr;
+  int incoming_core_ = 0;
+  uint32_t batch_count_ = 0;
   bool may_have_input_ = true;
   bool has_writable_events_ = true;
 };
@@ -279,6 +307,18 @@ class TcpNetwork : public Network {
     });
   }
 
+  void write_outputs(std::span<const StreamOutput> outputs) override {
+    if (outputs.size() < kMinBatchedOutputCount) return;
+    sends_.clear();
+    for (const StreamOutput& output : outputs) {
+      if (auto* stream = dynamic_cast<TcpStream*>(output.stream))
+        sends_.push_back(stream->create_send(*output.bytes));
+    }
+    // A thread that serves several of the connections is then woken once.
+    std::ranges::sort(sends_, {}, &SendRing::Send::peer_core);
+    send_ring_.send_bytes(sends_);
+  }
+
   [[nodiscard]] uint8_t get_utilization_percent() const override {
     return loop_.get_utilization_meter().get_percent();
   }
@@ -328,6 +368,8 @@ class TcpNetwork : public Network {
 
   EpollLoop& loop_;
   boost::asio::io_context& context_;
+  SendRing send_ring_;
+  std::vector<SendRing::Send> sends_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <ctime>
 #include <stdexcept>
 #include <string_view>
 #include <system_error>
@@ -76,8 +77,8 @@ TlsSession create_session(SSL_CTX* context) {
 }  // namespace
 
 TlsContext::TlsContext(const std::filesystem::path& directory)
-    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
-  SSL_CTX* context = context_.get();
+    : context_(std::shared_ptr<SSL_CTX>(SSL_CTX_new(TLS_method()), SSL_CTX_free)) {
+  SSL_CTX* context = context_.load().get();
   TESSERA_CHECK(context != nullptr, "SSL_CTX_new failed: {}", take_openssl_error());
   const auto load_file = [&](const char* name, int (*load)(SSL_CTX*, const char*)) {
     const std::string path = directory / name;
@@ -106,14 +107,14 @@ TlsContext::TlsContext(const std::filesystem::path& directory)
 }
 
 TlsSession TlsContext::create_sql_session() const {
-  TlsSession session = create_session(context_.get());
+  TlsSession session = create_session(context_.load().get());
   SSL_set_verify(session.get(), SSL_VERIFY_NONE, nullptr);
   SSL_set_accept_state(session.get());
   return session;
 }
 
 TlsSession TlsContext::create_server_session(std::string& protocol) const {
-  TlsSession session = create_session(context_.get());
+  TlsSession session = create_session(context_.load().get());
   SSL_set_min_proto_version(session.get(), TLS1_3_VERSION);
   SSL_set_app_data(session.get(), &protocol);
   SSL_set_accept_state(session.get());
@@ -122,7 +123,7 @@ TlsSession TlsContext::create_server_session(std::string& protocol) const {
 
 TlsSession TlsContext::create_client_session(const std::string& server_address,
                                              const std::string& protocol) const {
-  TlsSession session = create_session(context_.get());
+  TlsSession session = create_session(context_.load().get());
   // TLS 1.2 stays enabled, because it is the latest version of etcd 3.4.
   set_expected_host(SSL_get0_param(session.get()), get_certificate_host(server_address));
   if (!protocol.empty()) {
@@ -135,12 +136,18 @@ TlsSession TlsContext::create_client_session(const std::string& server_address,
 
 void TlsContext::require_certified_address(const std::string& address) const {
   const std::string host = get_certificate_host(address);
-  if (const char* error = find_certificate_error(context_.get(), host)) {
+  if (const char* error = find_certificate_error(context_.load().get(), host)) {
     throw std::runtime_error(fmt::format(
         "{} is not valid for the address {} ({}); run `tessera certificates` with {} among the "
         "hosts of this machine",
         kNodeCertificateFileName, address, error, host));
   }
+}
+
+int64_t TlsContext::get_expiry_time() const {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.load().get())), &time);
+  return timegm(&time);
 }
 
 std::string take_handshake_error(const SSL* session) {

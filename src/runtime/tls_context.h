@@ -2,6 +2,8 @@
 
 #include <openssl/types.h>
 
+#include <atomic>
+#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -33,9 +35,13 @@ class TlsContext {
                                                  const std::string& protocol = "") const;
   // Throws std::runtime_error if nodes that connect to `address` would refuse this certificate.
   void require_certified_address(const std::string& address) const;
+  // Returns the seconds since 1970 at which the node's certificate expires.
+  [[nodiscard]] int64_t get_expiry_time() const;
+  // Later sessions use the certificates of `other`.
+  void adopt_certificates(const TlsContext& other) { context_ = other.context_.load(); }
 
  private:
-  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> context_;
+  std::atomic<std::shared_ptr<SSL_CTX>> context_;
 };
 
 // Returns the reason of this thread's first OpenSSL error, and clears its error queue.

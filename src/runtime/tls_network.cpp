@@ -45,6 +45,9 @@ class TlsNetwork : public Network {
   }
   void connect_stream(const std::string& address, Duration timeout,
                       ConnectCallback callback) override;
+  void write_outputs(std::span<const StreamOutput> outputs) override {
+    transport_->write_outputs(outputs);
+  }
   [[nodiscard]] uint8_t get_utilization_percent() const override {
     return transport_->get_utilization_percent();
   }

@@ -35,6 +35,12 @@ std::optional<size_t> CachePage::find_record(std::string_view key) const {
   });
 }
 
+void CachePage::prefetch_record(std::string_view key) const {
+  constexpr size_t kShortRecordSize = 128;
+  if (const auto offset = index_.find_offset(key, [](size_t /*offset*/) { return true; }))
+    prefetch_bytes(records_.data() + *offset, kShortRecordSize);
+}
+
 std::optional<CachedRow> CachePage::find_row(std::string_view key) const {
   const std::optional<size_t> offset = find_record(key);
   return offset ? std::optional(decode_record(*offset)) : std::nullopt;

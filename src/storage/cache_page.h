@@ -55,6 +55,9 @@ class CachePage : public boost::intrusive::list_base_hook<
   }
   // Uses the hash index, so it reads no slot.
   [[nodiscard]] std::optional<CachedRow> find_row(std::string_view key) const;
+  // These two start to load what find_row reads first and second.
+  void prefetch_bucket(std::string_view key) const { index_.prefetch_bucket(key); }
+  void prefetch_record(std::string_view key) const;
   // Starts to load the beginning of a row into the CPU's cache. `index` can be past the last row.
   void prefetch_row(size_t index) const {
     if (index >= slots_.size()) return;

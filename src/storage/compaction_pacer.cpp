@@ -1,6 +1,8 @@
 #include "storage/compaction_pacer.h"
 
 #include <algorithm>
+
+#include "runtime/core_binding.h"
 #include "runtime/monotonic_clock.h"
 
 namespace tessera {
@@ -11,6 +13,7 @@ constexpr int kTriggerFileCountPerWriter = 4;
 constexpr int kMaxTriggerFileCount = 24;
 constexpr int kBacklogFileCountPerWriter = 24;
 constexpr int kMaxBacklogFileCount = 192;
+constexpr int kBulkFilesPerFile = 4;
 // Files beyond those of a backlog.
 constexpr int kOverloadFileCount = 32;
 constexpr uint64_t kOverloadByteCount = uint64_t{64} << 30;
@@ -32,12 +35,16 @@ CompactionPacer::CompactionPacer(int writer_count)
           std::min(kBacklogFileCountPerWriter * writer_count, kMaxBacklogFileCount)) {}
 
 void CompactionPacer::update_debt(int level0_file_count, uint64_t pending_byte_count) {
-  const double file_fraction = static_cast<double>(level0_file_count - level0_trigger_) /
+  bulk_file_count_ = std::min(bulk_file_count_, level0_file_count);
+  const int weighted_count =
+      level0_file_count - bulk_file_count_ + bulk_file_count_ / kBulkFilesPerFile;
+  const double file_fraction = static_cast<double>(weighted_count - level0_trigger_) /
                                (backlog_file_count_ - level0_trigger_);
   const double byte_fraction = static_cast<double>(pending_byte_count) / kOverloadByteCount;
   level0_file_count_ = level0_file_count;
   debt_ = std::max(file_fraction, byte_fraction) / kUnlimitedFraction;
-  is_overloaded_ = level0_file_count >= backlog_file_count_ + kOverloadFileCount ||
+  has_backlog_ = weighted_count >= backlog_file_count_;
+  is_overloaded_ = weighted_count >= backlog_file_count_ + kOverloadFileCount ||
                    pending_byte_count >= kOverloadByteCount;
 }
 
@@ -61,7 +68,9 @@ bool CompactionPacer::should_defer_compactions(TimePoint now) {
 }
 
 void CompactionPacer::pause_if_due() {
-  throttle_.pause_if_due(compute_min_share(read_monotonic_clock()));
+  const double min_share = compute_min_share(read_monotonic_clock());
+  prefer_unclaimed_cores(/*is_behind=*/min_share >= 1);
+  throttle_.pause_if_due(min_share);
 }
 
 }  // namespace tessera

@@ -21,6 +21,7 @@ class CompactionPacer {
 
   // The number of level 0 files that starts a compaction.
   [[nodiscard]] int get_level0_trigger() const { return level0_trigger_; }
+  // One thread at a time may call it.
   void update_debt(int level0_file_count, uint64_t pending_byte_count);
   // Reads have spent `duration` on each level 0 file that they consulted.
   void record_reads(Duration duration) {
@@ -32,6 +33,10 @@ class CompactionPacer {
 
   // Call it before a batch of bulk writes is added to level 0.
   void record_bulk_write(TimePoint now) { bulk_write_time_ = now; }
+  // Call it before update_debt when level 0 has got files of bulk writes. They count less toward
+  // the debt, because each compaction of such a stream rewrites what the previous ones have
+  // written.
+  void add_bulk_files(int file_count) { bulk_file_count_ += file_count; }
   // True while more bulk writes are likely, and level 0 can take them at little cost for reads.
   // One rewrite of the lower levels then serves all of them (journal/bulk-costs.md).
   bool should_defer_compactions(TimePoint now);
@@ -44,7 +49,7 @@ class CompactionPacer {
   // True if one compaction at a time does not keep up.
   [[nodiscard]] bool needs_parallel_compactions() const { return debt_ >= 1; }
   // See KeyValueStore for these two.
-  [[nodiscard]] bool has_backlog() const { return level0_file_count_ >= backlog_file_count_; }
+  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
 
  private:
@@ -55,6 +60,9 @@ class CompactionPacer {
   const int level0_trigger_;
   const int backlog_file_count_;
   std::atomic<int> level0_file_count_ = 0;
+  // An upper bound of those among them that add_bulk_files has counted.
+  int bulk_file_count_ = 0;
+  std::atomic<bool> has_backlog_ = false;
   // 0 up to the trigger, and 1 where compactions are no longer limited.
   std::atomic<double> debt_ = 0;
   std::atomic<bool> is_overloaded_ = false;

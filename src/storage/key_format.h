@@ -21,9 +21,10 @@
 // prefix-free, and sorted newest first. version_header.h describes the values.
 namespace tessera {
 
-inline constexpr uint32_t kStorageFormatVersion = 3;
+inline constexpr uint32_t kStorageFormatVersion = 4;
 // Releases up to 0.3 have format 1, in which every version has the default header. Release 0.4
-// has format 2, and would misread the LSNs of replication slots.
+// has format 2, and would misread the LSNs of replication slots. Releases 0.5 to 0.8 have format 3,
+// and would read pending versions as committed.
 constexpr bool is_readable_storage_format(uint32_t version) {
   return version >= 1 && version <= kStorageFormatVersion;
 }
@@ -104,6 +105,15 @@ inline bool is_version_key(std::string_view key) {
   using namespace key_format_internal;  // NOLINT(google-build-using-namespace)
   return key.size() >= kTablePrefixSize + kTimestampSize && key[kKindOffset] == kVersionKind;
 }
+
+// A run is the entries of one relation on one shard. The records of a shard count as one relation.
+inline std::string_view get_run_prefix(std::string_view key) {
+  return key.substr(0, is_version_key(key) ? key_format_internal::kTablePrefixSize
+                                           : key_format_internal::kKindOffset);
+}
+
+// No smaller run gets a table file of its own.
+inline constexpr uint64_t kMinRunSize = uint64_t{1} << 20;
 
 inline RelationId get_relation_id(std::string_view version_key) {
   return read_big_endian(

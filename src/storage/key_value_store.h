@@ -5,6 +5,7 @@
 #include <future>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -58,6 +59,12 @@ class KeyValueBatch {
   virtual void delete_range(std::string_view start_key, std::string_view end_key) = 0;
   // Keys must be strictly ascending. An empty `value` deletes the entry.
   virtual void write_entry(std::string_view key, std::optional<std::string_view> value) = 0;
+  // Takes the output of a TableFileEncoder, in order. The batch can have nothing else.
+  virtual void append_encoded_bytes(std::string_view bytes) = 0;
+  // Announces that the next entries, of `byte_count` bytes from `first_key` to `last_key`, are rows
+  // of one table. If they are many and new, the store can put them where they need no compaction.
+  virtual void announce_run(std::string_view /*first_key*/, std::string_view /*last_key*/,
+                            size_t /*byte_count*/) {}
   // While the event loops are busy, sleeps so that the caller uses as little as `min_share` of a
   // core. A caller that can wait calls it after about 100 microseconds of work.
   virtual void pause_if_due(double /*min_share*/) {}
@@ -65,6 +72,18 @@ class KeyValueBatch {
   virtual void mark_bulk_write() {}
   // Returns when the batch, which must not be empty, is durable.
   virtual void commit_batch() = 0;
+};
+
+// Builds a compressed batch for another worker's store, which only has to write it to its disk.
+class TableFileEncoder {
+ public:
+  virtual ~TableFileEncoder() = default;
+  // Keys must be strictly ascending.
+  virtual void write_entry(std::string_view key, std::string_view value) = 0;
+  // Requires an entry.
+  virtual void finish_file() = 0;
+  // Returns the output since the last call.
+  virtual std::string take_bytes() = 0;
 };
 
 struct ReclaimOptions {
@@ -84,6 +103,7 @@ class KeyValueStore {
   // Never blocks.
   virtual std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) = 0;
   virtual std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) = 0;
+  virtual std::unique_ptr<TableFileEncoder> create_file_encoder() = 0;
   // Lets compactions remove what a VersionFilter with `horizon` rejects.
   virtual void raise_garbage_collection_horizon(Timestamp horizon) = 0;
   // Returns the approximate disk space of the entries from `start_key` up to `end_key`. Blocks.

@@ -29,6 +29,9 @@ constexpr size_t kMaxCopiedBufferSize = size_t{2} << 20;
 // Clearing a larger shard is worth a flush, after which its files can be removed unread.
 constexpr uint64_t kMinDiscardedSize = uint64_t{64} << 20;
 constexpr size_t kMaxChangeScanSize = size_t{256} << 10;
+constexpr size_t kMaxPendingScanSize = size_t{256} << 10;
+// A scan of more keys runs on another thread.
+constexpr size_t kShortPendingScanKeyCount = 64;
 
 class BufferedMvccStore final : public MvccStore {
  public:
@@ -46,23 +49,83 @@ class BufferedMvccStore final : public MvccStore {
                      std::optional<std::string_view> value, const VersionHeader& header) override {
     if (table.relation_id == kDefinitionLogId) {
       if (has_change_index_[table.shard_id])
-        index_version(table, key, commit_timestamp, value.value_or(""));
+        write_change_entry(table, key, commit_timestamp, value.value_or(""));
       return;
     }
-    assign_version_key(scratch_key_, table, key, commit_timestamp);
     row_reader_.record_write(table, key, commit_timestamp, value);
     spill_registry_.record_write(table);
     header_summary_.record_version(table, key, commit_timestamp, header, /*is_tombstone=*/!value);
-    pipeline_.get_active_buffer().write_entry(scratch_key_, value, header);
-    pipeline_.get_active_buffer().record_timestamp(commit_timestamp);
-    pipeline_.record_version(/*is_tombstone=*/!value);
+    buffer_version(table, key, commit_timestamp, value, header);
     if (has_change_index_[table.shard_id])
-      index_version(table, key, commit_timestamp, header.write_history);
+      write_change_entry(table, key, commit_timestamp, header.write_history);
     pipeline_.seal_if_full();
+  }
+
+  // No read changes, so the caches stay valid.
+  void write_pending_version(TableShard table, std::string_view key, Timestamp timestamp,
+                             std::optional<std::string_view> value,
+                             const VersionHeader& header) override {
+    buffer_version(table, key, timestamp, value, header);
+    pipeline_.seal_if_full();
+  }
+
+  void set_pending_writers(ShardId shard_id, PendingWriters writers) override {
+    version_reader_.set_pending_writers(shard_id, std::move(writers));
+  }
+
+  void reserve_purge_space(ShardId shard_id, uint64_t byte_count) override {
+    total_purge_size_ += byte_count - std::exchange(purge_sizes_[shard_id], byte_count);
+  }
+
+  void invalidate_cached_rows(TableShard table, const KeyRange& range) override {
+    row_reader_.invalidate_range(table, range);
+  }
+
+  Task<PendingVersions> scan_pending_versions(TableShard table, const KeyRange& range,
+                                              uint64_t writer_id, Timestamp max_timestamp,
+                                              size_t max_key_count,
+                                              ShardSnapshot* source) override {
+    PendingVersions versions;
+    const auto add_version = [&](std::string_view key, Timestamp timestamp,
+                                 std::string_view value) {
+      if (is_tombstone(value) || decode_version(value).header.pending_tag.writer_id != writer_id)
+        return;
+      versions.entries.append_row(key, value);
+      versions.timestamps.push_back(timestamp);
+    };
+    if (range.is_single_key && source == nullptr) {
+      const StoredVersion version =
+          co_await version_reader_.read_version(table, range.start, max_timestamp, /*is_raw=*/true);
+      add_version(range.start, version.commit_timestamp, version.stored_value);
+      co_return versions;
+    }
+    const std::string prefix = make_table_prefix(table);
+    const std::string end_key = range.is_single_key ? range.start + '\0' : range.end;
+    const ScanRange stored_range{prefix, range.start, end_key, max_timestamp, /*is_raw=*/true};
+    const ScanLimits limits{max_key_count, kMaxPendingScanSize};
+    ScanResult result = co_await (
+        source == nullptr ? version_reader_.scan_range(stored_range, limits,
+                                                       max_key_count <= kShortPendingScanKeyCount)
+                          : version_reader_.scan_shard_snapshot(*source, stored_range, limits));
+    for (size_t index = 0; index < result.entries.get_row_count(); ++index) {
+      add_version(result.entries.get_key(index), result.timestamps[index],
+                  result.entries.get_value(index));
+    }
+    versions.resume_key = std::move(result.resume_key);
+    co_return versions;
   }
 
   void set_change_indexing(ShardId shard_id, bool is_enabled) override {
     has_change_index_[shard_id] = is_enabled;
+  }
+
+  [[nodiscard]] bool has_change_index(ShardId shard_id) const override {
+    return has_change_index_[shard_id];
+  }
+
+  void index_version(TableShard table, std::string_view key, Timestamp commit_timestamp) override {
+    if (has_change_index_[table.shard_id]) write_change_entry(table, key, commit_timestamp, "");
+    pipeline_.seal_if_full();
   }
 
   Task<std::optional<std::string>> scan_change_index(ShardId shard_id, const KeyRange& range,
@@ -86,6 +149,11 @@ class BufferedMvccStore final : public MvccStore {
 
   Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot) override {
     return row_reader_.read_row(table, key, snapshot);
+  }
+
+  void find_cached_rows(RelationId relation_id, Timestamp snapshot,
+                        std::span<RowLookup> lookups) override {
+    row_reader_.find_cached_rows(relation_id, snapshot, lookups);
   }
 
   Task<StoredVersion> read_stored_version(TableShard table, std::string_view key,
@@ -161,8 +229,10 @@ class BufferedMvccStore final : public MvccStore {
   [[nodiscard]] bool is_spill_space_exhausted() const override {
     return context_.is_spill_space_exhausted;
   }
-  // Thread-safe.
-  [[nodiscard]] size_t get_active_buffer_size() const { return pipeline_.get_active_size(); }
+  // Returns the disk space that writes can take which nobody can refuse. Thread-safe.
+  [[nodiscard]] uint64_t get_unwritten_size() const {
+    return pipeline_.get_active_size() + total_purge_size_;
+  }
 
   Task<Timestamp> reclaim_space() override {
     if (pipeline_.count_bytes() > 0) co_await pipeline_.flush_writes();
@@ -199,9 +269,12 @@ class BufferedMvccStore final : public MvccStore {
   }
 
   std::shared_ptr<ShardSnapshot> create_shard_snapshot(ShardId shard_id) override {
+    // The snapshot's horizon must not be below the one that has expired writers.
+    PendingWriters pending_writers = version_reader_.get_pending_writers(shard_id);
     auto snapshot =
         std::make_shared<ShardSnapshot>(context_, shard_id, pipeline_.get_oldest_buffer());
     snapshot->copy_buffered_writes();
+    snapshot->pending_writers = std::move(pending_writers);
     return snapshot;
   }
 
@@ -268,7 +341,7 @@ class BufferedMvccStore final : public MvccStore {
 
   Task<> replay_shard_chunk(ShardId shard_id, std::string_view chunk) override {
     ShardImporter importer(context_, loop_index_, pipeline_, shard_id);
-    co_await importer.write_to_buffer(chunk);
+    co_await importer.write_chunk(chunk);
     row_reader_.invalidate_shard(shard_id);
     while (pipeline_.is_overloaded()) co_await loop_.sleep_for(kOverloadPollInterval);
   }
@@ -301,8 +374,16 @@ class BufferedMvccStore final : public MvccStore {
   }
 
  private:
-  void index_version(TableShard table, std::string_view key, Timestamp commit_timestamp,
-                     std::string_view details) {
+  void buffer_version(TableShard table, std::string_view key, Timestamp timestamp,
+                      std::optional<std::string_view> value, const VersionHeader& header) {
+    assign_version_key(scratch_key_, table, key, timestamp);
+    pipeline_.get_active_buffer().write_entry(scratch_key_, value, header);
+    pipeline_.get_active_buffer().record_timestamp(timestamp);
+    pipeline_.record_version(/*is_tombstone=*/!value);
+  }
+
+  void write_change_entry(TableShard table, std::string_view key, Timestamp commit_timestamp,
+                          std::string_view details) {
     if (table.relation_id > kChangeIndexId) return;
     encode_change_key({commit_timestamp, table.relation_id, key}, scratch_change_key_);
     assign_version_key(scratch_key_, {kChangeIndexId, table.shard_id}, scratch_change_key_,
@@ -366,6 +447,8 @@ class BufferedMvccStore final : public MvccStore {
   std::string scratch_change_key_;
   std::bitset<kMaxShardCount> has_change_index_;
   SpillRegistry spill_registry_;
+  std::map<ShardId, uint64_t> purge_sizes_;
+  std::atomic<uint64_t> total_purge_size_ = 0;
   HeaderSummary header_summary_;
 };
 
@@ -405,7 +488,7 @@ class BufferedStorageEngine final : public StorageEngine {
   void start_space_management(uint64_t log_reserve_size) override {
     const auto count_pending_bytes = [this, log_reserve_size] {
       uint64_t byte_count = log_reserve_size;
-      for (const auto& store : stores_) byte_count += store->get_active_buffer_size();
+      for (const auto& store : stores_) byte_count += store->get_unwritten_size();
       return byte_count;
     };
     start_space_manager(context_, count_pending_bytes, [this] {

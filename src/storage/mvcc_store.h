@@ -11,6 +11,7 @@
 #include "common/row_buffer.h"
 #include "common/shard_search.h"
 #include "runtime/runtime.h"
+#include "storage/pending_versions.h"
 #include "storage/version_header.h"
 
 namespace tessera {
@@ -40,6 +41,15 @@ struct StoredVersion {
   std::string stored_value;
 };
 
+// The start of a key range, as MvccStore::scan_pending_versions returns it.
+struct PendingVersions {
+  // The values are the input of decode_version.
+  RowBuffer entries;
+  std::vector<Timestamp> timestamps;
+  // The start of the unread remainder of the range.
+  std::optional<std::string> resume_key;
+};
+
 // Upper bounds on the commit timestamps of one key's versions with certain headers.
 struct HeaderBounds {
   // For VersionHeader::ends_prior_row.
@@ -60,7 +70,7 @@ enum class RecordSpace : uint8_t {
 class ShardExporter {
  public:
   virtual ~ShardExporter() = default;
-  // Returns the next chunk for import_shard_chunk, of about 1 MiB, or nothing at the end.
+  // Returns the next chunk for import_shard_chunk, of at most about 1 MiB, or nothing at the end.
   virtual Task<std::optional<std::string>> read_chunk() = 0;
   // Returns the estimated fraction of the shard that has been read.
   [[nodiscard]] virtual double get_progress() const = 0;
@@ -87,11 +97,33 @@ class MvccStore {
                      std::optional<std::string_view> value) {
     write_version(table, key, commit_timestamp, value, VersionHeader{});
   }
+  // Writes a pending version, whose header has a PendingTag, for a key without a row. With an empty
+  // `value`, it purges the hidden version at `timestamp` - 1, and can follow newer versions.
+  virtual void write_pending_version(TableShard table, std::string_view key, Timestamp timestamp,
+                                     std::optional<std::string_view> value,
+                                     const VersionHeader& header) = 0;
+  // Replaces those of the shard. They are not stored. After a commit, call invalidate_cached_rows
+  // for the keys of its versions.
+  virtual void set_pending_writers(ShardId shard_id, PendingWriters writers) = 0;
+  // Keeps that much disk space free for purging the shard's pending versions.
+  virtual void reserve_purge_space(ShardId shard_id, uint64_t byte_count) = 0;
+  // `range` is bounded.
+  virtual void invalidate_cached_rows(TableShard table, const KeyRange& range) = 0;
+  // Reads about `max_key_count` keys, and returns those whose newest version at or below
+  // `max_timestamp` is a pending one of `writer_id`. `source` can be null.
+  virtual Task<PendingVersions> scan_pending_versions(TableShard table, const KeyRange& range,
+                                                      uint64_t writer_id, Timestamp max_timestamp,
+                                                      size_t max_key_count,
+                                                      ShardSnapshot* source) = 0;
   // Discards all versions eventually. The relation is never read on this shard again.
   virtual void drop_table(TableShard table) = 0;
 
   // While it is enabled, write_version also writes the shard's change index (change_index.h).
   virtual void set_change_indexing(ShardId shard_id, bool is_enabled) = 0;
+  [[nodiscard]] virtual bool has_change_index(ShardId shard_id) const = 0;
+  // Adds a committed pending version to that index, if it is enabled.
+  virtual void index_version(TableShard table, std::string_view key,
+                             Timestamp commit_timestamp) = 0;
   // Replaces `keys` by about `max_key_count` first keys of that index in `range`, and returns the
   // next one, if any. Entries at or below the garbage collection horizon can be missing.
   virtual Task<std::optional<std::string>> scan_change_index(ShardId shard_id,
@@ -102,6 +134,9 @@ class MvccStore {
   // Returns the newest version at or below `snapshot`. Reads throw SqlError 72000 if `snapshot` is
   // below the garbage collection horizon.
   virtual Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot) = 0;
+  // Like read_row for each of `lookups`, but answers only from the row cache.
+  virtual void find_cached_rows(RelationId relation_id, Timestamp snapshot,
+                                std::span<RowLookup> lookups) = 0;
   // Like read_row, but it neither reads nor fills the row cache, which has no headers.
   virtual Task<StoredVersion> read_stored_version(TableShard table, std::string_view key,
                                                   Timestamp snapshot) = 0;
@@ -127,7 +162,7 @@ class MvccStore {
   virtual Task<std::string> find_tail_start(TableShard table, const KeyRange& range,
                                             size_t key_count) = 0;
 
-  // Finds those of `shard_ids`, which are ascending, that can have rows at `snapshot`. It uses only
+  // Finds the keys that `shard_ids`, which are ascending, can have at `snapshot`. It uses only
   // memory, and knows a shard only after enough calls of record_empty_read.
   virtual ShardMatches search_shards(const ShardSearch& search, std::span<const ShardId> shard_ids,
                                      Timestamp snapshot) = 0;
@@ -195,7 +230,7 @@ class MvccStore {
   // Waits while the store is overloaded. Throws std::runtime_error if `chunk` is malformed or has
   // another format version.
   //
-  // Returns true for the first few chunks, which are ordinary writes. The others bypass the write
+  // Returns true for chunks that are ordinary writes, which come first. The others bypass the write
   // buffer: they are durable after the last chunk, and so is the preceding clear_shard, but a crash
   // can keep them without any other earlier write.
   virtual Task<bool> import_shard_chunk(ShardId shard_id, std::string_view chunk) = 0;

@@ -94,8 +94,10 @@ void merge_newer_result(ScanResult& result, const ScanResult& newer_result) {
     if (older_index < older.get_row_count() && newer_index < newer.get_row_count()) {
       order = older.get_key(older_index).compare(newer.get_key(newer_index));
     }
-    const ScanResult& source = order < 0 ? result : newer_result;
-    const size_t index = order < 0 ? older_index : newer_index;
+    const bool takes_older = order < 0 || (order == 0 && result.timestamps[older_index] >
+                                                             newer_result.timestamps[newer_index]);
+    const ScanResult& source = takes_older ? result : newer_result;
+    const size_t index = takes_older ? older_index : newer_index;
     if (result.resume_key && source.entries.get_key(index) >= *result.resume_key) break;
     merged.entries.append_row(source.entries.get_key(index), source.entries.get_value(index));
     merged.timestamps.push_back(source.timestamps[index]);

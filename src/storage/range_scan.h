@@ -19,6 +19,8 @@ struct ScanRange {
   std::string_view end;
   // If set, the keys are rows, and only each row's newest version at or below it is read.
   std::optional<Timestamp> snapshot;
+  // Pending versions are returned as they are stored, and `snapshot` can be below the horizon.
+  bool is_raw = false;
 };
 
 struct ScanLimits {
@@ -46,7 +48,8 @@ ScanResult scan_cursor(KeyValueCursor& cursor, const ScanRange& range, const Sca
 std::string find_tail_start(KeyValueCursor& cursor, const ScanRange& range, size_t key_count);
 
 // Merges the result of a newer source for the same range into `result`. For a key that both have,
-// `newer_result` takes precedence. The merged result ends at the smaller resume key.
+// `newer_result` takes precedence unless its timestamp is lower. The merged result ends at the
+// smaller resume key.
 void merge_newer_result(ScanResult& result, const ScanResult& newer_result);
 
 }  // namespace tessera

@@ -29,6 +29,10 @@ class RecordIndex {
     return bucket == 0 ? std::nullopt : std::optional<size_t>((bucket & offset_mask_) - 1);
   }
 
+  void prefetch_bucket(std::string_view key) const {
+    __builtin_prefetch(buckets_.data() + get_first_bucket(absl::Hash<std::string_view>()(key)));
+  }
+
   // `old_offset` is the result of find_offset.
   void set_offset(std::string_view key, size_t offset, std::optional<size_t> old_offset = {}) {
     const uint64_t hash = absl::Hash<std::string_view>()(key);
@@ -39,9 +43,12 @@ class RecordIndex {
   [[nodiscard]] size_t get_memory_size() const { return buckets_.size() * sizeof(uint32_t); }
 
  private:
+  [[nodiscard]] size_t get_first_bucket(uint64_t hash) const {
+    return (hash >> 32) * buckets_.size() >> 32;
+  }
   // Returns the index of the matching bucket, or else of an empty one.
   [[nodiscard]] size_t find_bucket(uint64_t hash, auto is_match) const {
-    for (size_t index = (hash >> 32) * buckets_.size() >> 32;; ++index) {
+    for (size_t index = get_first_bucket(hash);; ++index) {
       if (index == buckets_.size()) index = 0;
       const uint32_t bucket = buckets_[index];
       if (bucket == 0 ||

@@ -36,7 +36,9 @@
 #include "storage/key_format.h"
 #include "storage/manifest_digest.h"
 #include "storage/nonblocking_file_system.h"
+#include "storage/rocksdb_status.h"
 #include "storage/shard_partitioner.h"
+#include "storage/table_file_encoder.h"
 #include "storage/table_file_sample.h"
 #include "storage/version_filter.h"
 #include "storage/write_failure_file_system.h"
@@ -60,18 +62,12 @@ constexpr uint64_t kPacingEntryCount = 128;
 // 1 / kMaxReclaimAmplification of what lies between the first and the last one.
 constexpr uint64_t kMinReclaimedSize = uint64_t{32} << 20;
 constexpr uint64_t kMaxReclaimAmplification = 4;
+constexpr uint64_t kExpectedCompressionRatio = 2;
 // After a canceled compaction, the automatic ones wait at most this long for a later horizon.
 constexpr Duration kMaxCompactionPause = 30s;
 // While compactions lack space, writers wait for them only at this many level 0 files. Otherwise
 // the deletions that would let a compaction succeed would wait for that compaction.
 constexpr int kMaxUncompactedFileCount = 512;
-
-void check_status(const rocksdb::Status& status, std::string_view operation) {
-  if (status.ok()) return;
-  const std::string message = fmt::format("could not {}: {}", operation, status.ToString());
-  if (status.IsCorruption() || is_device_error(message)) throw CorruptionError(message);
-  throw std::runtime_error(message);
-}
 
 // Writes RocksDB's messages to the node's log. RocksDB's own log file fails an assertion when the
 // disk is full.
@@ -114,6 +110,8 @@ rocksdb::Options make_database_options(const RocksDbOptions& store_options,
   table_options.whole_key_filtering = false;
   // Partitioned indexes and filters in the block cache keep memory independent of the data size.
   table_options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  // Delta encoding shrinks the index to a third (journal/cold-reads.md).
+  table_options.index_block_restart_interval = 16;
   table_options.partition_filters = true;
   table_options.cache_index_and_filter_blocks = true;
   table_options.pin_l0_filter_and_index_blocks_in_cache = true;
@@ -294,7 +292,7 @@ class GarbageFilter final : public rocksdb::CompactionFilter {
   mutable uint64_t entry_count_ = 0;
 };
 
-// Every batch is written as one table file and ingested.
+// Every batch is written as table files, which are ingested together.
 class RocksDbStore final : public KeyValueStore {
  public:
   RocksDbStore(const std::string& directory, const RocksDbOptions& store_options)
@@ -340,7 +338,8 @@ class RocksDbStore final : public KeyValueStore {
     // The directory lock is held now, so these files belong to a process that has ended.
     std::filesystem::remove_all(staging_directory_);
     std::filesystem::create_directory(staging_directory_);
-    update_overload(*database_);
+    // The files that a load has left must not stop the writers after a restart.
+    update_overload(*database_, /*has_bulk_files=*/true);
     compactor_.emplace(*database_, *this, horizon_);
   }
 
@@ -357,7 +356,10 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::Options options = options_;
     options.table_properties_collector_factories.push_back(
         create_writer_tagger(make_writer_tag(session_id_, writer_id)));
-    return std::make_unique<Batch>(*this, options);
+    return std::make_unique<Batch>(*this, std::move(options));
+  }
+  std::unique_ptr<TableFileEncoder> create_file_encoder() override {
+    return create_table_file_encoder(options_);
   }
   void raise_garbage_collection_horizon(Timestamp horizon) override {
     raise_atomic(horizon_, horizon);
@@ -426,41 +428,69 @@ class RocksDbStore final : public KeyValueStore {
  private:
   class Batch final : public KeyValueBatch {
    public:
-    Batch(RocksDbStore& store, const rocksdb::Options& options)
-        : store_(store),
-          path_(store.staging_directory_ / fmt::format("{}.sst", store.batch_count_++)),
-          writer_(rocksdb::EnvOptions(options), options, /*column_family=*/nullptr,
-                  /*invalidate_page_cache=*/false) {
-      check_status(writer_.Open(path_), "create a table file");
-    }
+    Batch(RocksDbStore& store, rocksdb::Options options)
+        : store_(store), options_(std::move(options)) {}
 
-    // Ingestion removes the file, so this only affects an abandoned batch.
+    // Ingestion removes the files, so this only affects an abandoned batch.
     ~Batch() override {
       std::error_code ignored_error;
-      std::filesystem::remove(path_, ignored_error);
+      for (const std::string& path : paths_) std::filesystem::remove(path, ignored_error);
     }
 
     void delete_range(std::string_view start_key, std::string_view end_key) override {
-      check_status(writer_.DeleteRange(start_key, end_key), "write a table file");
+      check_status(open_file().DeleteRange(start_key, end_key), "write a table file");
       if (deleted_end_.empty() || start_key < deleted_start_) deleted_start_ = start_key;
       if (end_key > deleted_end_) deleted_end_ = end_key;
       deleted_size_ += store_.estimate_size(start_key, end_key);
     }
     void write_entry(std::string_view key, std::optional<std::string_view> value) override {
-      check_status(value ? writer_.Put(key, *value) : writer_.Delete(key), "write a table file");
+      if (!run_last_key_.empty() && key > run_last_key_) finish_file();
+      check_status(value ? open_file().Put(key, *value) : open_file().Delete(key),
+                   "write a table file");
+    }
+    // RocksDB ingests each file into the lowest level in which it has no overlap, unless the files
+    // overlap each other, as one with range deletions would.
+    void announce_run(std::string_view first_key, std::string_view last_key,
+                      size_t byte_count) override {
+      if (!deleted_end_.empty() ||
+          byte_count / kExpectedCompressionRatio < compute_min_run_size(store_.stored_size_)) {
+        return;
+      }
+      const std::string end_key = std::string(last_key) + '\0';
+      const auto cursor = store_.open_cursor({.end_key = end_key});
+      cursor->seek_key(first_key);
+      if (cursor->is_valid()) return;
+      finish_file();
+      run_last_key_ = last_key;
+    }
+    void append_encoded_bytes(std::string_view bytes) override {
+      if (!encoded_file_) {
+        check_status(store_.environment_->NewWritableFile(add_path(), &encoded_file_, {}),
+                     "create a table file");
+      }
+      const uint64_t offset = encoded_file_->GetFileSize();
+      check_status(encoded_file_->Append(bytes), "write a table file");
+      // Otherwise the final sync would delay those of the log.
+      check_status(encoded_file_->RangeSync(offset, bytes.size()), "write a table file");
     }
     void pause_if_due(double min_share) override { throttle_.pause_if_due(min_share); }
     void mark_bulk_write() override {
+      is_bulk_write_ = true;
       store_.pacer_.record_bulk_write(read_monotonic_clock());
       store_.update_overload(*store_.database_);
     }
     void commit_batch() override {
-      check_status(writer_.Finish(), "write a table file");
+      finish_file();
       rocksdb::IngestExternalFileOptions options;
+      if (encoded_file_) {
+        check_status(encoded_file_->Sync(), "write a table file");
+        check_status(encoded_file_->Close(), "write a table file");
+        options.verify_checksums_before_ingest = true;
+      }
       options.move_files = true;
       options.write_global_seqno = false;
-      check_status(store_.database_->IngestExternalFile({path_}, options), "ingest a table file");
-      store_.update_overload(*store_.database_);
+      check_status(store_.database_->IngestExternalFile(paths_, options), "ingest a table file");
+      store_.update_overload(*store_.database_, /*has_bulk_files=*/is_bulk_write_);
       if (deleted_size_ >= kMinReclaimedSize &&
           deleted_size_ * kMaxReclaimAmplification >=
               store_.estimate_size(deleted_start_, deleted_end_)) {
@@ -469,9 +499,31 @@ class RocksDbStore final : public KeyValueStore {
     }
 
    private:
+    const std::string& add_path() {
+      return paths_.emplace_back(store_.staging_directory_ /
+                                 fmt::format("{}.sst", store_.file_count_++));
+    }
+    rocksdb::SstFileWriter& open_file() {
+      if (writer_) return *writer_;
+      writer_.emplace(rocksdb::EnvOptions(options_), options_, /*column_family=*/nullptr,
+                      /*invalidate_page_cache=*/false);
+      check_status(writer_->Open(add_path()), "create a table file");
+      return *writer_;
+    }
+    void finish_file() {
+      if (writer_) check_status(writer_->Finish(), "write a table file");
+      writer_.reset();
+      run_last_key_.clear();
+    }
+
     RocksDbStore& store_;
-    const std::string path_;
-    rocksdb::SstFileWriter writer_;
+    const rocksdb::Options options_;
+    std::vector<std::string> paths_;
+    std::optional<rocksdb::SstFileWriter> writer_;
+    std::unique_ptr<rocksdb::WritableFile> encoded_file_;
+    // Not empty while the current file is that of a run.
+    std::string run_last_key_;
+    bool is_bulk_write_ = false;
     ThreadThrottle throttle_;
     std::string deleted_start_;
     std::string deleted_end_;
@@ -564,7 +616,8 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   // Properties take RocksDB's mutex, so event loops read only the cached result.
-  void update_overload(rocksdb::DB& database) {
+  // If `has_bulk_files` is set, the files that level 0 has gained are from bulk writes.
+  void update_overload(rocksdb::DB& database, bool has_bulk_files = false) {
     const std::lock_guard lock(overload_mutex_);
     std::map<std::string, std::string> statistics;
     database.GetMapProperty(rocksdb::DB::Properties::kCFStats, &statistics);
@@ -584,6 +637,7 @@ class RocksDbStore final : public KeyValueStore {
     get_gauge("store_level0_files", "Table files in RocksDB's level 0.").Set(level0_file_count);
     get_gauge("store_pending_compaction_bytes", "Bytes that compactions have yet to rewrite.")
         .Set(static_cast<double>(compaction_byte_count));
+    if (has_bulk_files) pacer_.add_bulk_files(std::max(0, level0_file_count - level0_file_count_));
     pacer_.update_debt(level0_file_count, compaction_byte_count);
     if (level0_file_count < level0_file_count_ || level0_file_count >= kMaxUncompactedFileCount) {
       is_backpressure_disabled_ = false;
@@ -612,7 +666,7 @@ class RocksDbStore final : public KeyValueStore {
   std::string session_id_;
   std::atomic<bool> is_open_ = false;
   std::atomic<Timestamp> horizon_ = 0;
-  std::atomic<uint64_t> batch_count_ = 0;
+  std::atomic<uint64_t> file_count_ = 0;
   // Keeps an older measurement from overwriting a newer one.
   std::mutex overload_mutex_;
   // Set while automatic compactions are paused. Requires `overload_mutex_`.

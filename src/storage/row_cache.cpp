@@ -1,5 +1,7 @@
 #include "storage/row_cache.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -43,13 +45,56 @@ RowCache::PageIndex* RowCache::find_index(TableShard table) {
   return position == shards_[table.shard_id].end() ? nullptr : &position->second;
 }
 
-CachePage* RowCache::find_mutable_page(TableShard table, std::string_view key) {
-  const PageIndex* index = find_index(table);
+CachePage* RowCache::find_preceding_page(const PageIndex* index, std::string_view key) {
   if (index == nullptr) return nullptr;
   const auto next = index->upper_bound(SearchKey{KeyHead<2>(key), key});
-  if (next == index->begin()) return nullptr;
-  CachePage* page = std::prev(next)->page.get();
-  return page->is_before_end(key) ? page : nullptr;
+  return next == index->begin() ? nullptr : std::prev(next)->page.get();
+}
+
+CachePage* RowCache::find_mutable_page(TableShard table, std::string_view key) {
+  CachePage* page = find_preceding_page(find_index(table), key);
+  return page != nullptr && page->is_before_end(key) ? page : nullptr;
+}
+
+// A lookup is a chain of about eight cache misses. Each loop takes one step of all lookups, so that
+// their misses overlap (journal/listed-keys.md).
+void RowCache::find_rows(RelationId relation_id, Timestamp snapshot, std::span<RowLookup> lookups) {
+  constexpr size_t kIndexNodeSize = 256;
+  struct Step {
+    RowLookup& lookup;
+    const PageIndex* index = nullptr;
+    CachePage* page = nullptr;
+  };
+  absl::InlinedVector<Step, 32> steps;
+  for (RowLookup& lookup : lookups) {
+    if (lookup.shard_id >= shards_.size()) continue;
+    steps.push_back({lookup});
+    __builtin_prefetch(&shards_[lookup.shard_id]);
+  }
+  for (const Step& step : steps) shards_[step.lookup.shard_id].prefetch(relation_id);
+  for (Step& step : steps) step.index = find_index({relation_id, step.lookup.shard_id});
+  for (const Step& step : steps) {
+    if (step.index != nullptr && !step.index->empty())
+      prefetch_bytes(&*step.index->begin(), kIndexNodeSize);
+  }
+  for (Step& step : steps) {
+    step.page = find_preceding_page(step.index, step.lookup.key);
+    prefetch_bytes(step.page, sizeof(CachePage));
+  }
+  for (Step& step : steps) {
+    if (step.page != nullptr && !step.page->is_before_end(step.lookup.key)) step.page = nullptr;
+    if (step.page != nullptr) step.page->prefetch_bucket(step.lookup.key);
+  }
+  for (const Step& step : steps) {
+    if (step.page != nullptr) step.page->prefetch_record(step.lookup.key);
+  }
+  for (const Step& step : steps) {
+    if (step.page == nullptr) continue;
+    step.page->is_referenced = true;
+    const std::optional<CachedRow> row = step.page->find_row(step.lookup.key);
+    step.lookup.is_answered = !row || row->can_respond(snapshot);
+    step.lookup.value = row ? row->value : std::nullopt;
+  }
 }
 
 const CachePage* RowCache::find_page(TableShard table, std::string_view key) {
@@ -177,6 +222,19 @@ void RowCache::evict_pages() {
     index.erase(index.find(SearchKey{KeyHead<2>(page.start_key), page.start_key}));
     if (index.empty()) shards_[table.shard_id].erase(table.relation_id);
   }
+}
+
+void RowCache::erase_range(TableShard table, const KeyRange& range) {
+  PageIndex* index = find_index(table);
+  if (index == nullptr) return;
+  auto position = index->upper_bound(SearchKey{KeyHead<2>(range.start), range.start});
+  if (position != index->begin() && std::prev(position)->page->is_before_end(range.start))
+    --position;
+  while (position != index->end() && position->page->start_key < range.end) {
+    byte_count_ -= position->page->get_memory_size();
+    position = index->erase(position);
+  }
+  if (index->empty()) shards_[table.shard_id].erase(table.relation_id);
 }
 
 void RowCache::erase_table(TableShard table) {

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,6 +28,8 @@ class RowCache {
 
   // Returns the page whose range contains `key`, or null.
   const CachePage* find_page(TableShard table, std::string_view key);
+  // Answers those of `lookups` whose version at `snapshot` is cached.
+  void find_rows(RelationId relation_id, Timestamp snapshot, std::span<RowLookup> lookups);
   // Returns the largest uncached range that contains `key`, which no page contains.
   [[nodiscard]] KeyRange find_gap(TableShard table, std::string_view key);
   // Like MvccStore::find_tail_start, but stops where the cached part of `range` starts. Returns
@@ -42,6 +45,8 @@ class RowCache {
   // Frees the tombstones up to the horizon in the page that starts at `start_key`. If that leaves
   // no row, the preceding page takes over its range. Invalidates the page.
   void remove_tombstones(TableShard table, std::string_view start_key);
+  // Erases the pages that overlap `range`, which is bounded.
+  void erase_range(TableShard table, const KeyRange& range);
   void erase_table(TableShard table);
   void erase_shard(ShardId shard_id);
   // Evicts until the pages fit into the current capacity.
@@ -76,6 +81,8 @@ class RowCache {
   using PageIndex = absl::btree_set<IndexEntry, PageOrder>;
 
   PageIndex* find_index(TableShard table);
+  // Returns the last page that starts at or before `key`, or null, and does not read it.
+  static CachePage* find_preceding_page(const PageIndex* index, std::string_view key);
   CachePage* find_mutable_page(TableShard table, std::string_view key);
   [[nodiscard]] CachedRow make_row(std::string_view key, Timestamp commit_timestamp,
                                    std::optional<std::string_view> value) const;

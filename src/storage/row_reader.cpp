@@ -271,6 +271,13 @@ Task<> RowReader::fill_cache(TableShard table, KeyRange range, ScanLimits limits
   }
 }
 
+void RowReader::invalidate_range(TableShard table, const KeyRange& range) {
+  ++invalidation_count_;
+  cache_.erase_range(table, range);
+  directories_.invalidate_table(table);
+  deleted_ranges_.erase_table(table);
+}
+
 void RowReader::invalidate_table(TableShard table) {
   ++invalidation_count_;
   cache_.erase_table(table);

@@ -18,9 +18,13 @@ class RowReader {
  public:
   RowReader(EngineContext& context, size_t loop_index, VersionReader& version_reader);
 
-  // See MvccStore for these five.
+  // See MvccStore for these six.
   Task<std::string> find_tail_start(TableShard table, const KeyRange& range, size_t key_count);
   Task<RowVersion> read_row(TableShard table, std::string_view key, Timestamp snapshot);
+  void find_cached_rows(RelationId relation_id, Timestamp snapshot, std::span<RowLookup> lookups) {
+    check_snapshot(snapshot, context_.horizon);
+    cache_.find_rows(relation_id, snapshot, lookups);
+  }
   // Reads from `source` if it is not null.
   Task<std::optional<std::string>> scan_rows(TableShard table, const KeyRange& range,
                                              Timestamp snapshot, size_t max_row_count,
@@ -31,13 +35,15 @@ class RowReader {
   Task<std::optional<std::string>> scan_records(std::string prefix, const KeyRange& range,
                                                 RowBuffer& records);
 
-  // Every change of rows must be reported by one of these three.
+  // Every change of rows must be reported by one of these four.
   void record_write(TableShard table, std::string_view key, Timestamp commit_timestamp,
                     std::optional<std::string_view> value) {
     cache_.write_version(table, key, commit_timestamp, value);
     deleted_ranges_.record_write(table, key);
     directories_.record_write(table, key, commit_timestamp, /*is_deletion=*/!value);
   }
+  // `range` is bounded.
+  void invalidate_range(TableShard table, const KeyRange& range);
   void invalidate_table(TableShard table);
   void invalidate_shard(ShardId shard_id);
   KeyDirectoryCache& get_directories() { return directories_; }

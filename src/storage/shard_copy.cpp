@@ -13,9 +13,10 @@ namespace tessera {
 namespace {
 
 constexpr size_t kChunkSize = size_t{1} << 20;
-// A smaller copy shares the table file of the loop's next flush.
+// These sizes are before compression. A smaller copy shares the table file of the loop's next
+// flush.
 constexpr size_t kMaxBufferedImportSize = size_t{4} << 20;
-constexpr size_t kImportBatchSize = size_t{128} << 20;
+constexpr size_t kTableFileSize = size_t{128} << 20;
 // Writing this many entries to the buffer occupies the loop for about 100 microseconds.
 constexpr int kEntriesPerYield = 1024;
 
@@ -29,9 +30,10 @@ std::string make_import_id_key(ShardId shard_id) {
 // The position of an export. It is shared with the thread that reads a chunk.
 class ChunkReader {
  public:
-  ChunkReader(EngineContext& context, ShardId shard_id,
+  ChunkReader(EngineContext& context, ShardId shard_id, uint64_t import_id,
               const std::shared_ptr<WriteBuffer>& oldest_buffer)
       : store_(context.key_value_store),
+        import_id_(import_id),
         import_id_key_(make_import_id_key(shard_id)),
         snapshot_(context, shard_id, oldest_buffer) {}
 
@@ -42,6 +44,7 @@ class ChunkReader {
       snapshot_.copy_buffered_writes();
       buffer_cursor_.seek_key(prefix_);
       if (store_cursor_ != nullptr) store_cursor_->seek_key(prefix_);
+      total_size_ = store_.estimate_size(prefix_, get_prefix_end(prefix_)) + 1;
     }
     KeyValueCursor* cursor = select_cursor();
     // Even an empty shard has one chunk, which carries the horizon.
@@ -52,11 +55,11 @@ class ChunkReader {
     chunk.set_garbage_collection_horizon(snapshot_.horizon);
     chunk.set_continues_row(cursor != nullptr && is_in_last_row(cursor->get_key()));
     // The importer may already have collected the tombstone, since it had no older versions there.
-    if (chunk.continues_row() && !last_tombstone_key_.empty() &&
-        is_in_last_row(last_tombstone_key_)) {
-      chunk.add_keys(last_tombstone_key_.substr(prefix_.size()));
-      chunk.add_values(last_tombstone_value_);
-    }
+    const bool repeats_tombstone = !encoder_ && chunk.continues_row() &&
+                                   !last_tombstone_key_.empty() &&
+                                   is_in_last_row(last_tombstone_key_);
+    if (!encoder_ && needs_table_file()) encoder_ = store_.create_file_encoder();
+    if (repeats_tombstone) write_entry(last_tombstone_key_, last_tombstone_value_, chunk);
     for (size_t byte_count = 0; cursor != nullptr; cursor = select_cursor()) {
       // Splitting a row costs the importer a flush.
       if (byte_count >= (is_in_last_row(cursor->get_key()) ? 2 * kChunkSize : kChunkSize)) break;
@@ -64,6 +67,7 @@ class ChunkReader {
       cursor->move_next();
     }
     chunk.set_is_last(cursor == nullptr);
+    if (encoder_) add_file_part(cursor, chunk);
     estimate_progress(cursor);
     return chunk.SerializeAsString();
   }
@@ -71,12 +75,38 @@ class ChunkReader {
   [[nodiscard]] double get_progress() const { return progress_; }
 
  private:
+  [[nodiscard]] bool needs_table_file() const {
+    const size_t limit = std::min(kMaxBufferedImportSize, store_.get_write_buffer_budget() / 16);
+    return exported_size_ >= limit || total_size_ > kMinRunSize ||
+           total_size_ + snapshot_.buffered_writes.get_byte_count() > limit;
+  }
+
+  // A file ends only between rows, so the next one repeats no tombstone.
+  void add_file_part(const KeyValueCursor* cursor, proto::ShardChunk& chunk) {
+    if (cursor == nullptr)
+      encoder_->write_entry(import_id_key_, kValueTag + std::to_string(import_id_));
+    chunk.set_ends_file(cursor == nullptr || (exported_size_ - file_offset_ >= kTableFileSize &&
+                                              !is_in_last_row(cursor->get_key())));
+    if (chunk.ends_file()) encoder_->finish_file();
+    chunk.set_file_part(encoder_->take_bytes());
+    if (!chunk.ends_file()) return;
+    encoder_.reset();
+    file_offset_ = exported_size_;
+  }
+
+  void write_entry(std::string_view key, std::string_view value, proto::ShardChunk& chunk) {
+    exported_size_ += key.size() + value.size();
+    if (encoder_) return encoder_->write_entry(key, value);
+    key.remove_prefix(prefix_.size());
+    chunk.add_keys(key.data(), key.size());
+    chunk.add_values(value.data(), value.size());
+  }
+
   void estimate_progress(const KeyValueCursor* cursor) {
     if (cursor == nullptr) {
       progress_ = 1;
       return;
     }
-    if (total_size_ == 0) total_size_ = store_.estimate_size(prefix_, get_prefix_end(prefix_)) + 1;
     progress_ =
         std::min(1.0, static_cast<double>(store_.estimate_size(prefix_, cursor->get_key())) /
                           static_cast<double>(total_size_));
@@ -105,7 +135,8 @@ class ChunkReader {
 
   // Returns the number of bytes added to `chunk`.
   size_t append_entry(std::string_view key, std::string_view value, proto::ShardChunk& chunk) {
-    if (filter_.is_garbage(key, value)) return 0;
+    const bool is_deleted_record = value.empty() && !is_version_key(key);
+    if (is_deleted_record || filter_.is_garbage(key, value)) return 0;
     if (is_version_key(key)) {
       last_row_ = remove_timestamp(key);
       if (is_tombstone(value)) {
@@ -113,19 +144,23 @@ class ChunkReader {
         last_tombstone_value_ = value;
       }
     }
-    key.remove_prefix(prefix_.size());
-    chunk.add_keys(key.data(), key.size());
-    chunk.add_values(value.data(), value.size());
+    write_entry(key, value, chunk);
     return key.size() + value.size();
   }
 
   KeyValueStore& store_;
+  const uint64_t import_id_;
   const std::string import_id_key_;
   ShardSnapshot snapshot_;
   const std::string& prefix_ = snapshot_.prefix;
   KeyValueCursor* const store_cursor_ = snapshot_.store_cursor.get();
   WriteBuffer::Cursor buffer_cursor_{snapshot_.buffered_writes};
   VersionFilter filter_{snapshot_.horizon, nullptr};
+  // Set while the entries go to a table file.
+  std::unique_ptr<TableFileEncoder> encoder_;
+  // Before compression: the entries so far, and those before the current file.
+  uint64_t exported_size_ = 0;
+  uint64_t file_offset_ = 0;
   uint64_t total_size_ = 0;
   double progress_ = 0;
   std::string last_row_;
@@ -178,37 +213,32 @@ std::unique_ptr<ShardExporter> create_shard_exporter(
     EngineContext& context, EventLoop& loop, ShardId shard_id,
     const std::shared_ptr<WriteBuffer>& oldest_buffer) {
   return std::make_unique<ChunkExporter>(
-      context, loop, std::make_shared<ChunkReader>(context, shard_id, oldest_buffer));
+      context, loop,
+      std::make_shared<ChunkReader>(context, shard_id, loop.generate_random(), oldest_buffer));
 }
 
 Task<bool> ShardImporter::write_chunk(std::string_view chunk) {
-  received_byte_count_ += chunk.size();
-  const size_t buffered_limit =
-      std::min(kMaxBufferedImportSize, context_.key_value_store.get_write_buffer_budget() / 16);
-  if (received_byte_count_ <= buffered_limit) {
-    co_await write_to_buffer(chunk);
-    co_return true;
-  }
-  // A deletion of the shard's earlier contents that is committed later would delete the batches.
-  if (!std::exchange(is_bypassing_buffer_, true) &&
-      !pipeline_.can_be_bypassed(make_shard_prefix(shard_id_))) {
-    co_await pipeline_.flush_writes();
-  }
-  EventLoop& loop = context_.runtime.get_loop(loop_index_);
-  co_await loop.run_blocking(BlockingPool::kRead,
-                             [this, chunk, import_id = loop.generate_random()] {
-                               const proto::ShardChunk message = parse_chunk(shard_id_, chunk);
-                               context_.access_store([&] { write_to_batch(message, import_id); });
-                             });
-  co_return false;
-}
-
-Task<> ShardImporter::write_to_buffer(std::string_view chunk) {
   EventLoop& loop = context_.runtime.get_loop(loop_index_);
   proto::ShardChunk message;
   co_await loop.run_blocking(BlockingPool::kRead, [&] { message = parse_chunk(shard_id_, chunk); });
   raise_atomic(context_.horizon, message.garbage_collection_horizon());
   is_finished_ = message.is_last();
+  if (!message.has_file_part()) {
+    co_await write_to_buffer(message);
+    co_return true;
+  }
+  // A deletion of the shard's earlier contents that is committed later would delete the files.
+  if (!std::exchange(is_bypassing_buffer_, true) &&
+      !pipeline_.can_be_bypassed(make_shard_prefix(shard_id_))) {
+    co_await pipeline_.flush_writes();
+  }
+  co_await loop.run_blocking(BlockingPool::kRead,
+                             [&] { context_.access_store([&] { write_to_file(message); }); });
+  co_return false;
+}
+
+Task<> ShardImporter::write_to_buffer(const proto::ShardChunk& message) {
+  EventLoop& loop = context_.runtime.get_loop(loop_index_);
   const std::string prefix = make_shard_prefix(shard_id_);
   std::string key;
   int next_yield_index = kEntriesPerYield;
@@ -229,35 +259,10 @@ Task<> ShardImporter::write_to_buffer(std::string_view chunk) {
   if (message.continues_row()) co_await pipeline_.flush_writes();
 }
 
-KeyValueBatch& ShardImporter::open_batch() {
+void ShardImporter::write_to_file(const proto::ShardChunk& chunk) {
   if (!batch_) batch_ = context_.key_value_store.create_batch(loop_index_);
-  return *batch_;
-}
-
-void ShardImporter::write_to_batch(const proto::ShardChunk& chunk, uint64_t import_id) {
-  raise_atomic(context_.horizon, chunk.garbage_collection_horizon());
-  is_finished_ = chunk.is_last();
-  const std::string prefix = make_shard_prefix(shard_id_);
-  std::string key;
-  for (int index = 0; index < chunk.keys_size(); ++index) {
-    key.assign(prefix).append(chunk.keys(index));
-    // A chunk can repeat a tombstone of its predecessor.
-    if (batch_ && key <= last_key_) continue;
-    const std::string& value = chunk.values(index);
-    const bool is_deleted_record = value.empty() && !is_version_key(key);
-    open_batch().write_entry(
-        key, is_deleted_record ? std::nullopt : std::optional<std::string_view>(value));
-    batch_byte_count_ += key.size() + value.size();
-    last_key_.swap(key);
-  }
-  if (is_finished_) {
-    open_batch().write_entry(make_import_id_key(shard_id_), kValueTag + std::to_string(import_id));
-  } else if (batch_byte_count_ < kImportBatchSize) {
-    return;
-  }
-  batch_->commit_batch();
-  batch_.reset();
-  batch_byte_count_ = 0;
+  batch_->append_encoded_bytes(chunk.file_part());
+  if (chunk.ends_file()) std::exchange(batch_, nullptr)->commit_batch();
 }
 
 }  // namespace tessera

@@ -16,9 +16,9 @@ std::unique_ptr<ShardExporter> create_shard_exporter(
     EngineContext& context, EventLoop& loop, ShardId shard_id,
     const std::shared_ptr<WriteBuffer>& oldest_buffer);
 
-// Writes an exporter's chunks to an empty shard, and raises the horizon to the exporter's. The
-// first few go to the write buffer. The others are already sorted, so they go directly into batches
-// of the store, on another thread. These overlap no other data, and so need little compaction.
+// Writes an exporter's chunks to an empty shard, and raises the horizon to the exporter's. A
+// small shard arrives as entries, which go to the write buffer. A large one arrives as table files,
+// which overlap no other data, and so need little compaction.
 class ShardImporter {
  public:
   ShardImporter(EngineContext& context, size_t loop_index, WritePipeline& pipeline,
@@ -28,24 +28,20 @@ class ShardImporter {
   // Throws std::runtime_error, without writing, if the chunk is malformed or has another format
   // version. Returns true if the chunk went to the write buffer.
   Task<bool> write_chunk(std::string_view chunk);
-  Task<> write_to_buffer(std::string_view chunk);
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
  private:
-  KeyValueBatch& open_batch();
-  // Blocks. Stores `import_id` if `chunk` is the last one.
-  void write_to_batch(const proto::ShardChunk& chunk, uint64_t import_id);
+  Task<> write_to_buffer(const proto::ShardChunk& message);
+  // Blocks.
+  void write_to_file(const proto::ShardChunk& chunk);
 
   EngineContext& context_;
   const size_t loop_index_;
   WritePipeline& pipeline_;
   const ShardId shard_id_;
-  size_t received_byte_count_ = 0;
   bool is_bypassing_buffer_ = false;
   bool is_finished_ = false;
   std::unique_ptr<KeyValueBatch> batch_;
-  size_t batch_byte_count_ = 0;
-  std::string last_key_;
 };
 
 }  // namespace tessera

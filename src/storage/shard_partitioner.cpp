@@ -8,18 +8,6 @@
 namespace tessera {
 namespace {
 
-// Moved files are never merged, so the minimum size of a run grows with the store to bound their
-// number.
-constexpr uint64_t kMinRunSize = uint64_t{1} << 20;
-constexpr uint64_t kMaxRunCount = 4096;
-
-// The records of a shard count as one relation.
-std::string_view get_run_prefix(const rocksdb::Slice& slice) {
-  const std::string_view key = slice.ToStringView();
-  return key.substr(0, is_version_key(key) ? key_format_internal::kTablePrefixSize
-                                           : key_format_internal::kKindOffset);
-}
-
 class ShardPartitioner final : public rocksdb::SstPartitioner {
  public:
   explicit ShardPartitioner(const RangeSizeEstimator& estimate_size)
@@ -31,12 +19,11 @@ class ShardPartitioner final : public rocksdb::SstPartitioner {
     // RocksDB has ended a file within the run.
     if (file_size < previous_file_size_) run_offset_ -= static_cast<int64_t>(previous_file_size_);
     previous_file_size_ = file_size;
-    if (get_run_prefix(*request.prev_user_key) == get_run_prefix(*request.current_user_key)) {
+    if (get_run_prefix(request.prev_user_key->ToStringView()) ==
+        get_run_prefix(request.current_user_key->ToStringView())) {
       return rocksdb::kNotRequired;
     }
-    if (min_run_size_ == 0) {
-      min_run_size_ = std::max(kMinRunSize, estimate_size_("", kKeySpaceEnd) / kMaxRunCount);
-    }
+    if (min_run_size_ == 0) min_run_size_ = compute_min_run_size(estimate_size_("", kKeySpaceEnd));
     const auto offset = static_cast<int64_t>(file_size);
     const bool is_large_run =
         std::cmp_greater_equal(offset - std::exchange(run_offset_, offset), min_run_size_);
@@ -86,6 +73,12 @@ class ShardPartitionerFactory final : public rocksdb::SstPartitionerFactory {
 };
 
 }  // namespace
+
+// Moved files are never merged, so the size grows with the store to bound their number.
+uint64_t compute_min_run_size(uint64_t store_size) {
+  constexpr uint64_t kMaxRunCount = 4096;
+  return std::max(kMinRunSize, store_size / kMaxRunCount);
+}
 
 std::shared_ptr<rocksdb::SstPartitionerFactory> create_shard_partitioner(
     RangeSizeEstimator estimate_size) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/engine_context.h"
+#include "storage/pending_versions.h"
 #include "storage/write_buffer.h"
 
 namespace tessera {
@@ -29,6 +30,7 @@ class ShardSnapshot {
   const Timestamp horizon;
   // Takes precedence over `store_cursor`.
   WriteBuffer buffered_writes;
+  PendingWriters pending_writers;
 
  private:
   std::shared_ptr<const WriteBuffer> oldest_buffer_;

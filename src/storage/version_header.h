@@ -7,7 +7,7 @@
 
 // The stored value of a row version:
 //
-//   tag (1) [, successor key] [, predecessor key] [, payload]
+//   tag (1) [, successor key] [, predecessor key] [, PendingTag (16)] [, payload]
 //
 // Each key follows its size as 4 big-endian bytes. A deletion with a default header is stored as
 // the empty string, and any other version with a default header has the tag kValueTag. Those two
@@ -31,6 +31,17 @@ enum class VersionKind : uint8_t {
   kReplacement,
 };
 
+// Marks a pending version (pending_versions.h), or the tombstone that purges one.
+struct PendingTag {
+  bool operator==(const PendingTag&) const = default;
+
+  // 0 in all other versions.
+  uint64_t writer_id = 0;
+  // The writer's statement and savepoint level.
+  uint32_t command_id = 0;
+  uint32_t level = 0;
+};
+
 // The net effect of one transaction on the identity of the rows with one key. Index entries, the
 // rows of a load and the versions of storage format 1 have the default header.
 struct VersionHeader {
@@ -51,6 +62,7 @@ struct VersionHeader {
   std::optional<std::string_view> successor_key{};
   // The inverse: the key that the payload's row had before an UPDATE moved it within the shard.
   std::optional<std::string_view> predecessor_key{};
+  PendingTag pending_tag{};
   // An encoded proto::WriteHistory, or empty. It is stored only in the change index.
   std::string_view write_history{};
 };
@@ -70,12 +82,20 @@ inline bool is_tombstone(std::string_view stored_value) {
   return stored_value.empty() || (stored_value[0] & kValueTag) == 0;
 }
 
+inline constexpr unsigned kPendingTagBit = 1U << 7;
+
+inline bool has_pending_tag(std::string_view stored_value) {
+  return !stored_value.empty() &&
+         (static_cast<unsigned char>(stored_value[0]) & kPendingTagBit) != 0;
+}
+
 // Returns nothing for a tombstone.
 inline std::optional<std::string_view> get_payload(std::string_view stored_value) {
-  // The bits of the tag that announce keys are above these.
-  constexpr char kMaxTagWithoutKeys = 0b1111;
+  // The bits of the tag that announce further fields are above these.
+  constexpr unsigned kMaxTagWithoutFields = 0b1111;
   if (is_tombstone(stored_value)) return std::nullopt;
-  if (stored_value[0] > kMaxTagWithoutKeys) return decode_version(stored_value).payload;
+  if (static_cast<unsigned char>(stored_value[0]) > kMaxTagWithoutFields)
+    return decode_version(stored_value).payload;
   return stored_value.substr(1);
 }
 

@@ -4,6 +4,7 @@
 
 #include "common/sql_error.h"
 #include "storage/key_format.h"
+#include "storage/pending_version_mask.h"
 
 namespace tessera {
 namespace {
@@ -28,22 +29,33 @@ std::optional<StoredVersion> find_version(KeyValueCursor& cursor, std::string_vi
   return StoredVersion{get_timestamp(key), std::string(cursor.get_value())};
 }
 
-// Returns what the chain from `oldest_buffer` says about the row, or nothing if the store decides.
-// Versions are written in timestamp order, so the newest source with a visible version has the
-// newest visible version.
-std::optional<StoredVersion> find_buffered_version(const WriteBuffer& oldest_buffer,
-                                                   std::string_view version_key) {
-  std::optional<StoredVersion> version;
+// What a chain of write buffers has for a row.
+struct BufferedVersion {
+  // Keeps the newer of the two versions.
+  void merge_version(std::optional<StoredVersion> other) {
+    if (other && other->commit_timestamp > version.commit_timestamp) version = std::move(*other);
+  }
+
+  StoredVersion version;
+  // False if the store can have a newer visible version.
+  bool is_final = false;
+};
+
+// Versions are written in timestamp order, except for the tombstones that purge pending versions.
+BufferedVersion find_buffered_version(const WriteBuffer& oldest_buffer,
+                                      std::string_view version_key) {
+  BufferedVersion result;
   for (const WriteBuffer* buffer = &oldest_buffer; buffer != nullptr;
        buffer = buffer->newer_buffer.get()) {
     WriteBuffer::Cursor cursor(*buffer);
-    if (std::optional<StoredVersion> newer_version = find_version(cursor, version_key)) {
-      version = std::move(newer_version);
-    } else if (buffer->has_deleted_prefix(version_key)) {
-      version = StoredVersion{};
-    }
+    if (buffer->has_deleted_prefix(version_key)) result = {.is_final = true};
+    std::optional<StoredVersion> version = find_version(cursor, version_key);
+    if (!version || version->commit_timestamp < result.version.commit_timestamp) continue;
+    result.is_final |=
+        !is_tombstone(version->stored_value) || !has_pending_tag(version->stored_value);
+    result.version = std::move(*version);
   }
-  return version;
+  return result;
 }
 
 // Applies the chain from `oldest_buffer` to the store's `result` for `range`.
@@ -140,31 +152,56 @@ Task<> VersionReader::read_on_pool(CursorOptions options,
       });
 }
 
+void VersionReader::set_pending_writers(ShardId shard_id, PendingWriters writers) {
+  if (writers.empty()) {
+    pending_writers_.erase(shard_id);
+  } else {
+    pending_writers_[shard_id] = std::move(writers);
+  }
+}
+
+// Another loop can raise the horizon at any time, so callers check their snapshot after this call.
+const PendingWriters& VersionReader::get_pending_writers(ShardId shard_id) {
+  static const PendingWriters kNoWriters;
+  const auto found = pending_writers_.find(shard_id);
+  if (found == pending_writers_.end()) return kNoWriters;
+  absl::erase_if(found->second, [this](const auto& entry) {
+    return entry.second.expiry_timestamp <= context_.horizon;
+  });
+  return found->second;
+}
+
 Task<StoredVersion> VersionReader::read_version(TableShard table, std::string_view key,
-                                                Timestamp snapshot) {
+                                                Timestamp snapshot, bool is_raw) {
   assign_version_key(scratch_key_, table, key, snapshot);
-  std::optional<StoredVersion> version =
-      find_buffered_version(*pipeline_.get_oldest_buffer(), scratch_key_);
-  if (!version) {
+  BufferedVersion result = find_buffered_version(*pipeline_.get_oldest_buffer(), scratch_key_);
+  if (!result.is_final) {
+    std::optional<StoredVersion> version;
     if (auto incomplete_cursor = try_read_on_loop(
             /*is_point_lookup=*/true,
             [&](KeyValueCursor& cursor) { version = find_version(cursor, scratch_key_); })) {
-      version = co_await read_version_from_disk(std::move(incomplete_cursor), scratch_key_);
+      result.version = co_await read_version_from_disk(std::move(incomplete_cursor), scratch_key_);
+    } else {
+      result.merge_version(std::move(version));
     }
   }
+  if (is_raw) co_return std::move(result.version);
+  if (has_pending_tag(result.version.stored_value))
+    mask_pending_version(get_pending_writers(table.shard_id), snapshot, result.version);
   check_snapshot(snapshot, context_.horizon);
-  co_return std::move(version).value_or(StoredVersion{});
+  co_return std::move(result.version);
 }
 
-Task<std::optional<StoredVersion>> VersionReader::read_version_from_disk(
+Task<StoredVersion> VersionReader::read_version_from_disk(
     std::unique_ptr<KeyValueCursor> incomplete_cursor, std::string version_key) {
   const std::shared_ptr<WriteBuffer> oldest_buffer = pipeline_.get_oldest_buffer();
   std::optional<StoredVersion> stored_version;
   co_await repeat_read(
       std::move(incomplete_cursor), {.is_point_lookup = true},
       [&](KeyValueCursor& cursor) { stored_version = find_version(cursor, version_key); });
-  std::optional<StoredVersion> version = find_buffered_version(*oldest_buffer, version_key);
-  co_return version ? std::move(version) : std::move(stored_version);
+  BufferedVersion result = find_buffered_version(*oldest_buffer, version_key);
+  if (!result.is_final) result.merge_version(std::move(stored_version));
+  co_return std::move(result.version);
 }
 
 Task<ScanResult> VersionReader::scan_range(const ScanRange& range, ScanLimits limits,
@@ -179,8 +216,12 @@ Task<ScanResult> VersionReader::scan_range(const ScanRange& range, ScanLimits li
     result = scan_cursor(cursor, range, limits);
   };
   co_await read_range(end_key, is_short, scan_store);
-  if (range.snapshot) check_snapshot(*range.snapshot, context_.horizon);
   merge_buffers(*oldest_buffer, range, limits, result);
+  if (range.snapshot && !range.is_raw) {
+    mask_pending_versions(get_pending_writers(find_shard_id(range.prefix).value_or(0)),
+                          *range.snapshot, result);
+    check_snapshot(*range.snapshot, context_.horizon);
+  }
   co_return result;
 }
 
@@ -206,7 +247,6 @@ Task<std::string> VersionReader::find_tail_start(TableShard table, const KeyRang
 
 Task<ScanResult> VersionReader::scan_shard_snapshot(ShardSnapshot& source, const ScanRange& range,
                                                     ScanLimits limits) {
-  if (range.snapshot) check_snapshot(*range.snapshot, source.horizon);
   ScanResult result;
   if (source.store_cursor) {
     co_await loop_.run_blocking(BlockingPool::kRead, [&] {
@@ -216,6 +256,10 @@ Task<ScanResult> VersionReader::scan_shard_snapshot(ShardSnapshot& source, const
     });
   }
   merge_buffers(source.buffered_writes, range, limits, result);
+  if (range.snapshot && !range.is_raw) {
+    check_snapshot(*range.snapshot, source.horizon);
+    mask_pending_versions(source.pending_writers, *range.snapshot, result);
+  }
   co_return result;
 }
 

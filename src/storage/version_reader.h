@@ -26,8 +26,13 @@ class VersionReader {
         loop_index_(loop_index),
         pipeline_(pipeline) {}
 
-  // See MvccStore::read_stored_version.
-  Task<StoredVersion> read_version(TableShard table, std::string_view key, Timestamp snapshot);
+  void set_pending_writers(ShardId shard_id, PendingWriters writers);
+  // Omits those that have expired. The result is valid until the next suspension.
+  const PendingWriters& get_pending_writers(ShardId shard_id);
+
+  // See MvccStore::read_stored_version and ScanRange::is_raw.
+  Task<StoredVersion> read_version(TableShard table, std::string_view key, Timestamp snapshot,
+                                   bool is_raw = false);
   // Reads the start of `range`. If `is_short`, it first tries that on the event loop.
   Task<ScanResult> scan_range(const ScanRange& range, ScanLimits limits, bool is_short);
   Task<ScanResult> scan_shard_snapshot(ShardSnapshot& source, const ScanRange& range,
@@ -51,8 +56,8 @@ class VersionReader {
   // Calls `read` on the event loop if `is_short` and possible, and otherwise on the pool.
   template <typename Function>
   Task<> read_range(std::string_view end_key, bool is_short, const Function& read);
-  Task<std::optional<StoredVersion>> read_version_from_disk(
-      std::unique_ptr<KeyValueCursor> incomplete_cursor, std::string version_key);
+  Task<StoredVersion> read_version_from_disk(std::unique_ptr<KeyValueCursor> incomplete_cursor,
+                                             std::string version_key);
 
   EngineContext& context_;
   EventLoop& loop_;
@@ -61,6 +66,7 @@ class VersionReader {
   std::unique_ptr<KeyValueCursor> point_cursor_;
   std::unique_ptr<KeyValueCursor> scan_cursor_;
   bool has_cursor_timer_ = false;
+  absl::flat_hash_map<ShardId, PendingWriters> pending_writers_;
   // Avoids an allocation per read. Its contents do not survive a suspension.
   std::string scratch_key_;
 };

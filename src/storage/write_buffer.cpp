@@ -172,6 +172,21 @@ const WriteBuffer::Write* WriteBuffer::prefetch_previous_write(const Write* writ
   return write->previous;
 }
 
+size_t WriteBuffer::announce_run(std::span<const std::pair<Entry, size_t>> writes,
+                                 KeyValueBatch& batch) {
+  const std::string_view first_key = writes.front().first.get_key();
+  size_t count = 0;
+  size_t byte_count = 0;
+  for (; count < writes.size(); ++count) {
+    const Entry& entry = writes[count].first;
+    if (get_run_prefix(entry.get_key()) != get_run_prefix(first_key)) break;
+    byte_count += entry.key_size + entry.value_size;
+  }
+  if (is_version_key(first_key))
+    batch.announce_run(first_key, writes[count - 1].first.get_key(), byte_count);
+  return count;
+}
+
 void WriteBuffer::fill_batch(KeyValueBatch& batch, Timestamp horizon,
                              absl::FunctionRef<void(double)> report_progress) const {
   for (const std::string& prefix : deleted_prefixes_) {
@@ -186,11 +201,16 @@ void WriteBuffer::fill_batch(KeyValueBatch& batch, Timestamp horizon,
   };
   for (auto partition = find_partition(partitions_.begin()); partition != partitions_.end();) {
     const auto writes = sort_writes(*partition);
+    const bool is_large = partition->byte_count >= kMinRunSize;
     partition = find_partition(partition + 1);
     // Each step through a list misses the CPU cache, unless it overlaps with other work.
     const Write* prefetched_write =
         partition == partitions_.end() ? nullptr : partition->last_write;
-    for (const auto& [entry, position] : writes) {
+    size_t run_end = 0;
+    for (size_t index = 0; index < writes.size(); ++index) {
+      if (is_large && index == run_end)
+        run_end += announce_run(std::span(writes).subspan(index), batch);
+      const Entry& entry = writes[index].first;
       prefetched_write = prefetch_previous_write(prefetched_write);
       const std::string_view key = entry.get_key();
       const std::string_view value = entry.get_value();

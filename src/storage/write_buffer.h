@@ -141,6 +141,9 @@ class WriteBuffer {
   // Returns the writes of `partition` that no deletion has followed, with their positions from the
   // end of its list, sorted.
   static std::vector<std::pair<Entry, size_t>> sort_writes(const Partition& partition);
+  // Announces the run with which `writes` start, and returns its length.
+  static size_t announce_run(std::span<const std::pair<Entry, size_t>> writes,
+                             KeyValueBatch& batch);
 
   // Small blocks reuse the memory of earlier buffers. A large one would need page faults.
   std::vector<std::unique_ptr<char[]>> blocks_;

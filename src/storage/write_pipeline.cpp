@@ -1,8 +1,11 @@
 #include "storage/write_pipeline.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "runtime/core_binding.h"
 #include "storage/key_format.h"
 #include "storage/storage.pb.h"
 
@@ -138,9 +141,12 @@ void WritePipeline::start_commit() {
 
 void WritePipeline::commit_buffer(const WriteBuffer& buffer, Timestamp horizon) const {
   const std::unique_ptr<KeyValueBatch> batch = context_.key_value_store.create_batch(loop_index_);
+  const absl::Cleanup use_all_cores = [] { end_core_preference(); };
   write_engine_record(*batch, loop_index_, horizon);
   buffer.fill_batch(*batch, horizon, [&](double progress) {
-    batch->pause_if_due(is_commit_urgent(buffer, progress) ? 1 : kMinCommitShare);
+    const bool is_urgent = is_commit_urgent(buffer, progress);
+    prefer_unclaimed_cores(/*is_behind=*/is_urgent);
+    batch->pause_if_due(is_urgent ? 1 : kMinCommitShare);
   });
   if (buffer.has_bulk_writes() && !context_.is_disk_full) batch->mark_bulk_write();
   batch->commit_batch();

@@ -46,6 +46,10 @@ class DistributedTransaction : public StatementDriver {
   // Returns the transaction's id if a request of its last statement has committed it, otherwise 0.
   [[nodiscard]] virtual TransactionId get_committed_id() const = 0;
 
+  // No later commit of the session is below this timestamp, which observe_timestamp raises.
+  [[nodiscard]] virtual Timestamp get_latest_timestamp() const = 0;
+  virtual void observe_timestamp(Timestamp timestamp) = 0;
+
   // Locks the relation on `shard_ids` and changes its version there at commit. Later
   // statements of this transaction see the new version.
   virtual Task<> change_relation(RelationChange change, std::span<const ShardId> shard_ids) = 0;

@@ -36,7 +36,7 @@ void ReadSet::add_range(const proto::ReadRange& range) {
   if (ranges.size() > kMaxRangeCount) ranges = {{ranges.begin()->first, ranges.rbegin()->second}};
 }
 
-std::string ReadSet::encode_ranges() const {
+proto::ReadRanges ReadSet::list_ranges() const {
   proto::ReadRanges message;
   for (const auto& [relation_id, ranges] : relations_) {
     const bool allows_dropping_index = std::ranges::count(dropping_index_ids_, relation_id) > 0;
@@ -46,7 +46,7 @@ std::string ReadSet::encode_ranges() const {
       range.set_allows_dropping_index(allows_dropping_index);
     }
   }
-  return message.SerializeAsString();
+  return message;
 }
 
 std::vector<RelationRanges> decode_read_ranges(std::string_view bytes) {

@@ -15,8 +15,8 @@ namespace tessera {
 class ReadSet {
  public:
   void add_range(const proto::ReadRange& range);
-  // Returns a serialized proto::ReadRanges.
-  [[nodiscard]] std::string encode_ranges() const;
+  [[nodiscard]] proto::ReadRanges list_ranges() const;
+  [[nodiscard]] std::string encode_ranges() const { return list_ranges().SerializeAsString(); }
 
  private:
   // Disjoint ranges as start and end. An empty end is unbounded.

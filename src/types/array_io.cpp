@@ -162,10 +162,6 @@ int32_t consume_integer(std::string_view& input) {
   return number;
 }
 
-[[noreturn]] void throw_invalid_binary(std::string_view message) {
-  throw SqlError(SqlState::kInvalidBinaryRepresentation, "{}", message);
-}
-
 // Quotes the text from `start` to the end of `output`. A record doubles its special characters,
 // and an array precedes them with a backslash.
 void quote_suffix(size_t start, bool is_record, std::string& output) {
@@ -212,6 +208,20 @@ void append_level_text(std::span<const ArrayDimension> dimensions, ArrayView::It
   output += '}';
 }
 
+void consume_type_oid(std::string_view& bytes, TypeId type, std::string_view description) {
+  const uint32_t oid = consume_integer(bytes);
+  // The OID of a user-defined type can be that of another server, or of a domain over `type`.
+  if (oid == get_type_oid(type) || oid >= kFirstUserTypeOid) return;
+  throw SqlError(SqlState::kDatatypeMismatch, "binary data has {} {} instead of expected {} ({})",
+                 description, oid, get_type_oid(type), format_type_name(type));
+}
+
+}  // namespace
+
+void throw_invalid_binary(std::string_view message) {
+  throw SqlError(SqlState::kInvalidBinaryRepresentation, "{}", message);
+}
+
 void append_sized_binary(const Value& value, TypeId type_id, std::string& output) {
   const size_t start = output.size();
   output.append(4, '\xFF');
@@ -222,14 +232,6 @@ void append_sized_binary(const Value& value, TypeId type_id, std::string& output
   std::ranges::copy(size, output.data() + start);
 }
 
-void consume_type_oid(std::string_view& bytes, TypeId type, std::string_view description) {
-  const uint32_t oid = consume_integer(bytes);
-  // The OID of a user-defined type can be that of another server, or of a domain over `type`.
-  if (oid == get_type_oid(type) || oid >= kFirstUserTypeOid) return;
-  throw SqlError(SqlState::kDatatypeMismatch, "binary data has {} {} instead of expected {} ({})",
-                 description, oid, get_type_oid(type), format_type_name(type));
-}
-
 Value consume_sized_binary(std::string_view& bytes, DataType type) {
   const int32_t size = consume_integer(bytes);
   if (size == -1) return {};
@@ -237,8 +239,6 @@ Value consume_sized_binary(std::string_view& bytes, DataType type) {
     throw_invalid_binary("insufficient data left in message");
   return parse_binary_value(std::exchange(bytes, bytes.substr(size)).substr(0, size), type);
 }
-
-}  // namespace
 
 Value parse_array_text(std::string_view text, DataType type, const FormatContext& context) {
   const TypeId element_type = get_element_type(type.id);

@@ -20,4 +20,9 @@ void append_record_text(const Value& record, TypeId type_id, const FormatContext
 void append_array_binary(const Value& array, TypeId type_id, std::string& output);
 void append_record_binary(const Value& record, TypeId type_id, std::string& output);
 
+// An element of those binary formats: its size, which is -1 for NULL, and its bytes.
+void append_sized_binary(const Value& value, TypeId type_id, std::string& output);
+Value consume_sized_binary(std::string_view& bytes, DataType type);
+[[noreturn]] void throw_invalid_binary(std::string_view message);
+
 }  // namespace tessera

@@ -12,8 +12,9 @@ int compare_non_integer_values(const Value& left, const Value& right);
 }  // namespace detail
 
 // Returns a negative number, 0 or a positive number, in the order of ORDER BY ... ASC NULLS LAST.
-// Strings compare by bytes (the C collation). NaN equals NaN and exceeds every other number, and
-// NULL equals NULL. Values that are not NULL must have the same ValueKind.
+// Strings compare by bytes (see sql/binder/linguistic_order.h for other orders). NaN equals NaN and
+// exceeds every other number, and NULL equals NULL. Values that are not NULL must have the same
+// ValueKind.
 inline int compare_values(const Value& left, const Value& right) {
   if (left.get_kind() == ValueKind::kInteger && right.get_kind() == ValueKind::kInteger) {
     return (left.get_integer() > right.get_integer()) - (left.get_integer() < right.get_integer());

@@ -8,7 +8,6 @@
 #include "common/sql_error.h"
 #include "types/defined_types.h"
 #include "types/io_types.h"
-#include "types/lsn_io.h"
 #include "types/typmod.h"
 
 namespace tessera {
@@ -36,6 +35,11 @@ constexpr TypeInfo make_type(TypeId id, uint32_t array_oid, std::string_view nam
 
 constexpr TypeInfo make_alias_type(TypeId id, uint32_t array_oid, std::string_view name) {
   return make_type(id, array_oid, name, name, 4, Category::kNumeric, Kind::kString);
+}
+
+constexpr TypeInfo make_range_type(TypeId id, std::string_view name) {
+  return make_type(id, static_cast<uint32_t>(id) + 1, name, name, -1, Category::kRange,
+                   Kind::kArray);
 }
 
 constexpr TypeInfo make_pseudo_type(TypeId id, std::string_view name, int16_t length) {
@@ -72,28 +76,41 @@ constexpr TypeInfo kBaseTypes[] = {
               Kind::kInteger),
     make_type(kInet, 1041, "inet", "inet", -1, Category::kNetwork, Kind::kString, true),
     make_type(kCidr, 651, "cidr", "cidr", -1, Category::kNetwork, Kind::kString),
+    make_type(kBit, 1561, "bit", "bit", -1, Category::kBitString, Kind::kString),
+    make_type(kVarbit, 1563, "varbit", "bit varying", -1, Category::kBitString, Kind::kString,
+              true),
+    make_type(kTid, 1010, "tid", "tid", -1, Category::kUser, Kind::kString),
     make_type(kJsonPath, 4073, "jsonpath", "jsonpath", -1, Category::kUser, Kind::kString),
     make_type(kRefcursor, 2201, "refcursor", "refcursor", -1, Category::kUser, Kind::kString),
     make_type(kName, 1003, "name", "name", 64, Category::kString, Kind::kString),
     make_type(kCitext, 9001, "citext", "citext", -1, Category::kString, Kind::kCaselessString),
     make_type(kOid, 1028, "oid", "oid", 4, Category::kNumeric, Kind::kInteger, true),
+    make_type(kPgLsn, 3221, "pg_lsn", "pg_lsn", 8, Category::kUser, Kind::kString),
     make_type(kXid8, 271, "xid8", "xid8", 8, Category::kUser, Kind::kInteger),
     make_type(kXid, 1011, "xid", "xid", 4, Category::kUser, Kind::kInteger),
-    make_type(kLsnType, 3221, "pg_lsn", "pg_lsn", 8, Category::kUser, Kind::kString),
     make_type(kChar, 1002, "char", "\"char\"", 1, Category::kInternal, Kind::kString),
     make_type(kPgNodeTree, 0, "pg_node_tree", "pg_node_tree", -1, Category::kInternal,
               Kind::kString),
     make_type(kAclitem, 1034, "aclitem", "aclitem", 12, Category::kUser, Kind::kString),
     make_type(kInt2Vector, 1006, "int2vector", "int2vector", -1, Category::kArray, Kind::kArray),
     make_type(kOidVector, 1013, "oidvector", "oidvector", -1, Category::kArray, Kind::kArray),
+    make_range_type(kInt4Range, "int4range"),
+    make_range_type(kInt8Range, "int8range"),
+    make_range_type(kNumRange, "numrange"),
+    make_range_type(kDateRange, "daterange"),
+    make_range_type(kTsRange, "tsrange"),
+    make_range_type(kTstzRange, "tstzrange"),
     make_alias_type(kRegproc, 1008, "regproc"),
     make_alias_type(kRegprocedure, 2207, "regprocedure"),
     make_alias_type(kRegoper, 2208, "regoper"),
     make_alias_type(kRegoperator, 2209, "regoperator"),
     make_alias_type(kRegclass, 2210, "regclass"),
     make_alias_type(kRegtype, 2211, "regtype"),
-    make_alias_type(kRegconfig, 3735, "regconfig"),
-    make_alias_type(kRegdictionary, 3770, "regdictionary"),
+    make_type(kRegconfig, 3735, "regconfig", "regconfig", 4, Category::kNumeric, Kind::kInteger),
+    make_type(kRegdictionary, 3770, "regdictionary", "regdictionary", 4, Category::kNumeric,
+              Kind::kInteger),
+    make_type(kTsVector, 3643, "tsvector", "tsvector", -1, Category::kUser, Kind::kString),
+    make_type(kTsQuery, 3645, "tsquery", "tsquery", -1, Category::kUser, Kind::kString),
     make_alias_type(kRegnamespace, 4090, "regnamespace"),
     make_alias_type(kRegrole, 4097, "regrole"),
     make_alias_type(kRegcollation, 4192, "regcollation"),
@@ -154,10 +171,10 @@ const BuiltinTypes& get_builtin_types() {
 
 // Each name is surrounded by spaces.
 constexpr std::string_view kUnsupportedTypeNames =
-    " bit box cid circle daterange int4range int8range line lseg "
-    "macaddr macaddr8 money numrange path pg_snapshot point polygon serial serial2 serial4 "
-    "serial8 smallserial bigserial tid tsquery tsrange tstzrange tsvector "
-    "txid_snapshot varbit xml anycompatiblemultirange anycompatiblenonarray anycompatiblerange "
+    " box cid circle line lseg "
+    "macaddr macaddr8 money path pg_snapshot point polygon serial serial2 serial4 "
+    "serial8 smallserial bigserial "
+    "txid_snapshot xml anycompatiblemultirange anycompatiblenonarray anycompatiblerange "
     "anymultirange anyrange datemultirange gtsvector int4multirange int8multirange nummultirange "
     "tsmultirange tstzmultirange event_trigger language_handler fdw_handler "
     "index_am_handler table_am_handler tsm_handler ";
@@ -174,8 +191,8 @@ bool is_signature_type(const TypeInfo& type) {
   return type.category == Category::kPseudo && type.id != kVoid;
 }
 
-int32_t make_length_typmod(TypeId id, int32_t length) {
-  const std::string_view name = id == kVarchar ? "varchar" : "char";
+int32_t check_type_length(const TypeInfo& type, int32_t length) {
+  const std::string_view name = type.id == kBpchar ? "char" : type.name;
   if (length < 1) {
     throw SqlError(SqlState::kInvalidParameterValue, "length for type {} must be at least 1", name);
   }
@@ -183,7 +200,7 @@ int32_t make_length_typmod(TypeId id, int32_t length) {
     throw SqlError(SqlState::kInvalidParameterValue, "length for type {} cannot exceed {}", name,
                    kMaxCharacterLength);
   }
-  return length + kTypmodOffset;
+  return length;
 }
 
 int32_t make_checked_numeric_typmod(int32_t precision, int32_t scale) {
@@ -212,7 +229,11 @@ int32_t make_typmod(const TypeInfo& type, std::span<const int32_t> modifiers) {
   switch (type.id) {
     case kVarchar:
     case kBpchar:
-      if (count == 1) return make_length_typmod(type.id, modifiers[0]);
+      if (count == 1) return check_type_length(type, modifiers[0]) + kTypmodOffset;
+      break;
+    case kBit:
+    case kVarbit:
+      if (count == 1) return check_type_length(type, modifiers[0]);
       break;
     case kNumeric:
       if (count > 2) break;
@@ -280,12 +301,12 @@ TypeId get_array_type(TypeId id) {
 
 bool is_oid_alias_type(TypeId id) {
   const TypeInfo& type = get_type_info(id);
-  return type.category == Category::kNumeric && type.name.starts_with("reg");
+  return type.category == Category::kNumeric && type.value_kind == Kind::kString;
 }
 
 bool is_comparable_type(TypeId id) {
   if (is_array_type(id)) return is_comparable_type(get_element_type(id));
-  if (!is_record_type(id)) return id != kJson && id != kJsonPath && id != kVoid;
+  if (!is_record_type(id)) return id != kJson && id != kJsonPath && id != kTsQuery && id != kVoid;
   return std::ranges::all_of(get_record_fields(id), [](const RecordField& field) {
     return is_comparable_type(field.type.id);
   });
@@ -293,6 +314,9 @@ bool is_comparable_type(TypeId id) {
 
 void require_comparable_type(TypeId id) {
   if (is_comparable_type(id)) return;
+  if (id == kTsQuery)
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "sorting values of type tsquery is not supported");
   throw SqlError(SqlState::kUndefinedFunction,
                  "could not identify an ordering operator for type {}", format_type_name(id));
 }
@@ -352,6 +376,9 @@ std::string format_type_name(DataType type) {
     case kVarchar:
     case kBpchar:
       return fmt::format("{}({})", name, type.typmod - kTypmodOffset);
+    case kBit:
+    case kVarbit:
+      return fmt::format("{}({})", name, type.typmod);
     case kNumeric:
       return fmt::format("numeric({},{})", get_typmod_precision(type.typmod),
                          get_typmod_scale(type.typmod));

@@ -28,6 +28,8 @@ enum class TypeId : uint32_t {
   kRegproc = 24,
   kText = 25,
   kOid = 26,
+  // An opaque row address.
+  kTid = 27,
   kXid = 28,
   kOidVector = 30,
   kJson = 114,
@@ -57,6 +59,9 @@ enum class TypeId : uint32_t {
   kTimestamptz = 1184,
   kInterval = 1186,
   kTimetz = 1266,
+  // The values of these two are strings of the characters 0 and 1.
+  kBit = 1560,
+  kVarbit = 1562,
   kNumeric = 1700,
   kRefcursor = 1790,
   kRegprocedure = 2202,
@@ -66,9 +71,18 @@ enum class TypeId : uint32_t {
   kRegtype = 2206,
   kVoid = 2278,
   kUuid = 2950,
+  kPgLsn = 3220,
+  kTsVector = 3614,
+  kTsQuery = 3615,
   kRegconfig = 3734,
   kRegdictionary = 3769,
   kJsonb = 3802,
+  kInt4Range = 3904,
+  kNumRange = 3906,
+  kTsRange = 3908,
+  kTstzRange = 3910,
+  kDateRange = 3912,
+  kInt8Range = 3926,
   kJsonPath = 4072,
   kRegnamespace = 4089,
   kRegrole = 4096,
@@ -103,9 +117,11 @@ enum class TypeCategory : char {
   kNetwork = 'I',
   kNumeric = 'N',
   kPseudo = 'P',
+  kRange = 'R',
   kString = 'S',
   kTimespan = 'T',
   kUser = 'U',
+  kBitString = 'V',
   kUnknown = 'X',
   kInternal = 'Z',
   // pg_type has the category of the base type instead.
@@ -125,19 +141,46 @@ inline void check_value_size(Int128 byte_count) {
   report_large_value(static_cast<size_t>(byte_count));
 }
 
-// All collations sort by bytes. With "C", only ASCII characters are letters. An expression has the
-// highest value among its operands. The numbers are stored.
-enum class Collation : uint8_t {
+// An expression has the highest value among its operands. The numbers are stored. A linguistic
+// collation has the bit of its provider, and the letters of its locale below that (collator.h).
+enum class Collation : uint32_t {
+  // That of the database.
   kDefault = 0,
+  // These two sort by bytes, and only ASCII characters are their letters.
   kC = 1,
   kPosix = 2,
-  // The results of a COLLATE clause.
-  kExplicitDefault = 3,
-  kExplicitC = 4,
+  kLibc = 1U << 28,
+  kIcu = 1U << 29,
+  // That of operands with different collations, one of which is linguistic.
+  kConflict = kLibc | kIcu,
+  // The result of a COLLATE clause has this bit.
+  kExplicit = 1U << 30,
 };
 
+constexpr bool has_bits(Collation collation, Collation bits) {
+  return (static_cast<uint32_t>(collation) & static_cast<uint32_t>(bits)) != 0;
+}
+constexpr Collation add_bits(Collation collation, Collation bits) {
+  return Collation{static_cast<uint32_t>(collation) | static_cast<uint32_t>(bits)};
+}
+// Returns the collation of a column that stores an expression's values.
+constexpr Collation make_implicit(Collation collation) {
+  return Collation{static_cast<uint32_t>(collation) % static_cast<uint32_t>(Collation::kExplicit)};
+}
+// Includes kConflict.
+constexpr bool is_linguistic(Collation collation) {
+  return has_bits(collation, Collation::kConflict);
+}
 constexpr bool has_ascii_letters(Collation collation) {
-  return collation != Collation::kDefault && collation != Collation::kExplicitDefault;
+  return make_implicit(collation) != Collation::kDefault && !is_linguistic(collation);
+}
+constexpr Collation combine_collations(Collation left, Collation right) {
+  const Collation lower = left < right ? left : right;
+  const Collation higher = left < right ? right : left;
+  const bool is_conflict =
+      lower != higher && lower != Collation::kDefault && is_linguistic(higher) &&
+      has_bits(lower, Collation::kExplicit) == has_bits(higher, Collation::kExplicit);
+  return is_conflict ? add_bits(higher, Collation::kConflict) : higher;
 }
 
 // A type and its modifier, such as the length of varchar(n), in PostgreSQL's encoding.
@@ -227,8 +270,8 @@ inline bool is_collatable_type(TypeId id) {
 }
 // Returns `type` as that of a result that is computed from a value of type `operand`.
 inline DataType inherit_collation(DataType type, DataType operand) {
-  if (operand.collation > type.collation && is_collatable_type(type.id))
-    type.collation = operand.collation;
+  if (operand.collation != Collation::kDefault && is_collatable_type(type.id))
+    type.collation = combine_collations(type.collation, operand.collation);
   return type;
 }
 // Whether `id` is regclass or a similar type, whose values are in types/oid_alias.h.

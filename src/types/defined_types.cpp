@@ -347,8 +347,10 @@ bool replaces_row_type(TypeId id) {
 }
 
 [[gnu::noinline]] TypeId intern_record_type(std::vector<RecordField> fields, bool is_relation_row) {
-  for (auto& [name, type] : fields)
-    type.collation = has_ascii_letters(type.collation) ? Collation::kC : Collation::kDefault;
+  for (auto& [name, type] : fields) {
+    type.collation =
+        has_ascii_letters(type.collation) ? Collation::kC : make_implicit(type.collation);
+  }
   NestedTypeEncoder encoder(is_relation_row ? kRelationRowTag : kRecordTag);
   encoder.append_fields(fields);
   return encoder.intern_type(scope_references, [&](DefinedType& type) {

@@ -15,7 +15,7 @@ namespace tessera {
 // concatenation.
 void append_key_value(const Value& value, std::string& key, bool is_descending = false);
 
-// For display: removes an ascending encoding from the start of `key`, and returns a value of `kind`
+// Removes an ascending encoding from the start of `key`, and returns a value of `kind`
 // that has it. Returns nothing if it is incomplete, and for kinds other than Booleans, integers and
 // strings.
 std::optional<Value> decode_key_value(std::string_view& key, ValueKind kind);

@@ -1,5 +1,6 @@
 #include "types/letter_case.h"
 
+#include <absl/strings/ascii.h>
 #include <utf8proc.h>
 
 #include <algorithm>
@@ -37,13 +38,24 @@ int32_t consume_code_point(std::string_view& text) {
   return code_point;
 }
 
+int32_t consume_lowercase_code_point(std::string_view& text) {
+  const auto byte = static_cast<uint8_t>(text[0]);
+  if (byte >= 0x80) return utf8proc_tolower(consume_code_point(text));
+  text.remove_prefix(1);
+  return absl::ascii_tolower(byte);
+}
+
 void append_code_point(int32_t code_point, std::string& output) {
   uint8_t bytes[4];
   output.append(reinterpret_cast<const char*>(bytes), utf8proc_encode_char(code_point, bytes));
 }
 
 std::string convert_to_lowercase(std::string_view text) {
-  return map_code_points(text, utf8proc_tolower);
+  if (!std::ranges::all_of(text, absl::ascii_isascii))
+    return map_code_points(text, utf8proc_tolower);
+  std::string result(text);
+  absl::AsciiStrToLower(&result);
+  return result;
 }
 
 std::string convert_to_uppercase(std::string_view text) {

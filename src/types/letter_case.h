@@ -28,6 +28,7 @@ std::string convert_ascii_letters(std::string_view text) {
 
 // Removes the first character of `text`, which is not empty, and returns its code point.
 int32_t consume_code_point(std::string_view& text);
+int32_t consume_lowercase_code_point(std::string_view& text);
 void append_code_point(int32_t code_point, std::string& output);
 
 }  // namespace tessera

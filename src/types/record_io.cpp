@@ -30,29 +30,14 @@ class RecordParser {
         .with_detail(std::move(detail));
   }
 
-  bool consume_symbol(char symbol) {
-    if (!input_.starts_with(symbol)) return false;
-    input_.remove_prefix(1);
-    return true;
-  }
+  bool consume_symbol(char symbol) { return consume_character(input_, symbol); }
 
   [[nodiscard]] bool is_at_field_end() const {
     return input_.starts_with(',') || input_.starts_with(')');
   }
 
   const std::string& read_field() {
-    field_.clear();
-    for (bool is_quoted = false; is_quoted || !is_at_field_end();) {
-      if (!consume_symbol('"')) {
-        consume_symbol('\\');
-      } else if (!is_quoted || !input_.starts_with('"')) {
-        is_quoted = !is_quoted;
-        continue;
-      }
-      if (input_.empty()) fail_parsing("Unexpected end of input.");
-      field_ += input_.front();
-      input_.remove_prefix(1);
-    }
+    if (!consume_field(input_, ",)", field_)) fail_parsing("Unexpected end of input.");
     return field_;
   }
 
@@ -62,6 +47,23 @@ class RecordParser {
 };
 
 }  // namespace
+
+bool consume_field(std::string_view& input, std::string_view terminators, std::string& field) {
+  field.clear();
+  for (bool is_quoted = false;
+       is_quoted || input.empty() || terminators.find(input[0]) == std::string_view::npos;) {
+    if (!consume_character(input, '"')) {
+      consume_character(input, '\\');
+    } else if (!is_quoted || !input.starts_with('"')) {
+      is_quoted = !is_quoted;
+      continue;
+    }
+    if (input.empty()) return false;
+    field += input.front();
+    input.remove_prefix(1);
+  }
+  return true;
+}
 
 ArrayView read_record(const Value& record, TypeId type_id) {
   ArrayView fields(record);

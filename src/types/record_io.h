@@ -7,6 +7,10 @@
 
 namespace tessera {
 
+// Moves a field of a record or a range from `input` to `field`, without its quotes and escapes.
+// Returns false if `input` ends before one of `terminators`.
+bool consume_field(std::string_view& input, std::string_view terminators, std::string& field);
+
 // Throws 40001 if `record` is of a version of its type with another number of fields.
 ArrayView read_record(const Value& record, TypeId type_id);
 

@@ -1,4 +1,5 @@
 #include "types/type_dependencies.h"
+#include "types/range.h"
 
 #include <algorithm>
 
@@ -7,6 +8,7 @@ namespace tessera {
 bool contains_type(TypeId type, absl::FunctionRef<bool(TypeId)> predicate) {
   if (predicate(type)) return true;
   if (is_array_type(type)) return contains_type(get_element_type(type), predicate);
+  if (is_range_type(type)) return predicate(get_range_subtype(type));
   if (is_domain_type(type))
     return contains_type(get_domain_definition(type).base_type.get_declared_type(), predicate);
   return is_record_type(type) &&

@@ -6,6 +6,7 @@
 
 #include "types/array.h"
 #include "types/array_io.h"
+#include "types/bit_string.h"
 #include "types/byte_order.h"
 #include "types/bytea.h"
 #include "types/datetime.h"
@@ -14,13 +15,17 @@
 #include "types/interval.h"
 #include "types/json_path.h"
 #include "types/json_text.h"
-#include "types/lsn_io.h"
+#include "types/lsn_value.h"
 #include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
+#include "types/range.h"
 #include "types/record_io.h"
 #include "types/short_numeric_text.h"
 #include "types/text_scanning.h"
+#include "types/text_search/languages.h"
+#include "types/text_search/text_query.h"
+#include "types/text_search/text_vector.h"
 #include "types/time_of_day.h"
 #include "types/typmod.h"
 #include "types/utf8.h"
@@ -108,28 +113,47 @@ void append_character(std::string_view byte, std::string& output) {
                  "input of anonymous composite types is not implemented");
 }
 
+// Returns nothing if `text` is the name of an object.
+std::optional<uint32_t> parse_numeric_object_name(std::string_view text) {
+  if (text == "-") return 0;
+  if (text.empty() || !std::ranges::all_of(text, absl::ascii_isdigit)) return std::nullopt;
+  return parse_integer(text, kOid, 0, UINT32_MAX);
+}
+
+// The text is hexadecimal digits in parentheses.
+Value parse_row_address(std::string_view text) {
+  if (!text.starts_with('(') || !text.ends_with(')')) throw_invalid_syntax("tid", text);
+  if (text.find(',') != std::string_view::npos) {
+    throw SqlError(SqlState::kFeatureNotSupported, "a tid with a block number is not supported")
+        .with_hint("Use a value that ctid has returned.");
+  }
+  return Value::from_string(decode_hex(text.substr(1, text.size() - 2)));
+}
+
+[[noreturn]] void throw_binary_row_address() {
+  throw SqlError(SqlState::kFeatureNotSupported, "the binary format of tid is not supported")
+      .with_hint("Cast it to or from text.");
+}
+
 // For the types that parse_valid_text does not name.
 Value parse_text_by_category(std::string_view text, DataType type, const FormatContext& context) {
   if (is_array_type(type.id)) return parse_array_text(text, type, context);
+  if (is_range_type(type.id)) return parse_range_text(text, type.id, context);
   if (is_enum_type(type.id)) return Value::from_integer(parse_enum_label(text, type.id));
   if (is_composite_type(type.id)) return parse_record_text(text, type.id, context);
   if (is_record_type(type.id)) throw_record_input();
-  if (type.id == kLsnType) return parse_lsn_text(text);
   if (!is_oid_alias_type(type.id)) return Value::from_string(text);
-  if (text == "-") return make_oid_alias(0);
-  if (text.empty() || !std::ranges::all_of(text, absl::ascii_isdigit))
-    return make_oid_alias(0, text);
-  return make_oid_alias(parse_integer(text, kOid, 0, UINT32_MAX));
+  const std::optional<uint32_t> oid = parse_numeric_object_name(text);
+  return make_oid_alias(oid.value_or(0), oid ? "" : text);
 }
 
 void append_text_by_category(const Value& value, TypeId type_id, const FormatContext& context,
                              std::string& output) {
   if (is_array_type(type_id)) return append_array_text(value, type_id, context, output);
+  if (is_range_type(type_id)) return append_range_text(value, type_id, context, output);
   if (is_record_type(type_id)) return append_record_text(value, type_id, context, output);
   if (is_enum_type(type_id)) {
     output += get_enum_label(value.get_integer(), type_id);
-  } else if (type_id == kLsnType) {
-    output += format_lsn(read_big_endian(value.get_string()));
   } else if (is_oid_alias_type(type_id)) {
     const uint32_t oid = get_alias_oid(value);
     const std::string_view name = get_alias_name(value);
@@ -165,6 +189,8 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
     case kBytea:
       return Value::from_string(text.starts_with("\\x") ? decode_hex(text.substr(2))
                                                         : decode_escapes(text));
+    case kPgLsn:
+      return make_lsn_value(parse_lsn(text));
     case kUuid:
       return Value::from_string(parse_uuid_text(text));
     case kDate:
@@ -176,6 +202,11 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
     case kInet:
     case kCidr:
       return parse_address_text(text, type.id);
+    case kBit:
+    case kVarbit:
+      return Value::from_string(parse_bit_text(text));
+    case kTid:
+      return parse_row_address(text);
     case kInterval:
       return Value::from_interval(parse_interval_text(text, type.typmod));
     case kJson:
@@ -189,6 +220,16 @@ Value parse_valid_text(std::string_view text, DataType type, const FormatContext
     }
     case kJsonb:
       return parse_jsonb_text(text);
+    case kTsVector:
+      return parse_text_vector(text);
+    case kTsQuery:
+      return encode_text_query(
+          parse_text_query(text, LexemeSyntax::kQuery, [](TextQuery operand) { return operand; }));
+    case kRegconfig:
+    case kRegdictionary: {
+      const std::optional<uint32_t> oid = parse_numeric_object_name(text);
+      return Value::from_integer(oid ? *oid : parse_search_object_name(text, type.id));
+    }
     case kName:
       return make_name(text);
     case kBpchar:
@@ -247,6 +288,12 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
     case kChar:
       check_binary_size(bytes, 1);
       return Value::from_string(bytes[0] == 0 ? "" : bytes);
+    case kTsVector:
+      return parse_text_vector_binary(bytes);
+    case kTsQuery:
+      return encode_text_query(decode_text_query(Value::from_string(bytes)));
+    case kRegconfig:
+    case kRegdictionary:
     case kXid:
     case kOid:
       return Value::from_integer(parse_binary_integer<uint32_t>(bytes));
@@ -268,8 +315,9 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
                        static_cast<uint8_t>(bytes[0]));
       }
       return parse_text_value(bytes.substr(1), type_id, {});
+    case kPgLsn:
     case kUuid:
-      check_binary_size(bytes, 16);
+      check_binary_size(bytes, get_type_info(type_id).length);
       return Value::from_string(bytes);
     case kBytea:
       return Value::from_string(bytes);
@@ -290,6 +338,11 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
     case kInet:
     case kCidr:
       return parse_address_binary(bytes, type_id);
+    case kBit:
+    case kVarbit:
+      return Value::from_string(parse_bit_binary(bytes));
+    case kTid:
+      throw_binary_row_address();
     case kInterval:
       check_binary_size(bytes, sizeof(Interval));
       return Value::from_interval({parse_binary_integer<int64_t>(bytes.substr(0, 8)),
@@ -297,8 +350,8 @@ Value parse_binary_without_typmod(std::string_view bytes, TypeId type_id) {
                                    parse_binary_integer<int32_t>(bytes.substr(12))});
     default:
       if (is_array_type(type_id)) return parse_array_binary(bytes, type_id);
+      if (is_range_type(type_id)) return parse_range_binary(bytes, type_id);
       if (is_composite_type(type_id)) return parse_record_binary(bytes, type_id);
-      if (type_id == kLsnType) return make_lsn_value(parse_binary_integer<uint64_t>(bytes));
       if (is_oid_alias_type(type_id)) return make_oid_alias(parse_binary_integer<uint32_t>(bytes));
       return parse_text_value(bytes, type_id, {});
   }
@@ -354,6 +407,9 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
       return append_numeric_text(value, output);
     case kBytea:
       return append_hex(value.get_string(), output += "\\x");
+    case kPgLsn:
+      output += format_lsn(get_lsn(value));
+      return;
     case kUuid:
       return append_uuid_text(value.get_string(), output);
     case kDate:
@@ -365,6 +421,10 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
     case kInet:
     case kCidr:
       return append_address_text(value, type_id, output);
+    case kTid:
+      append_hex(value.get_string(), output += '(');
+      output += ')';
+      return;
     case kInterval:
       if (context.styles.has_iso_intervals)
         return append_iso_interval(value.get_interval(), output);
@@ -379,6 +439,15 @@ void append_text_value(const Value& value, TypeId type_id, const FormatContext& 
     case kJsonb:
       if (context.is_restore) return append_short_jsonb_text(JsonbView(value), output);
       return append_jsonb_text(JsonbView(value), output);
+    case kTsVector:
+      return append_text_vector(value, output);
+    case kTsQuery:
+      output += format_text_query(decode_text_query(value));
+      return;
+    case kRegconfig:
+    case kRegdictionary:
+      output += format_search_object_name(value.get_integer(), type_id);
+      return;
     case kChar:
       return append_character(value.get_string(), output);
     default:
@@ -409,6 +478,7 @@ void append_binary_value(const Value& value, TypeId type_id, std::string& output
       append_big_endian(value.get_interval().days, 4, output);
       return append_big_endian(value.get_interval().months, 4, output);
     case ValueKind::kArray:
+      if (is_range_type(type_id)) return append_range_binary(value, type_id, output);
       return is_array_type(type_id) ? append_array_binary(value, type_id, output)
                                     : append_record_binary(value, type_id, output);
     case ValueKind::kJsonb:
@@ -420,6 +490,10 @@ void append_binary_value(const Value& value, TypeId type_id, std::string& output
       if (is_oid_alias_type(type_id)) return append_big_endian(get_alias_oid(value), 4, output);
       if (type_id == kInet || type_id == kCidr)
         return append_address_binary(value, type_id, output);
+      if (type_id == kTsVector) return append_text_vector_binary(value, output);
+      if (type_id == kBit || type_id == kVarbit)
+        return append_bit_binary(value.get_string(), output);
+      if (type_id == kTid) throw_binary_row_address();
       if (type_id == kJsonPath) output += kJsonbFormatVersion;
       if (type_id == kChar && value.get_string().empty()) output += '\0';
       output += value.get_string();
@@ -439,6 +513,9 @@ Value apply_typmod(Value value, DataType type, bool is_explicit_cast) {
     case kVarchar:
     case kBpchar:
       return apply_length_typmod(std::move(value), type, is_explicit_cast);
+    case kBit:
+    case kVarbit:
+      return apply_bit_typmod(std::move(value), type, is_explicit_cast);
     case kNumeric:
       return apply_numeric_typmod(value, type.typmod);
     case kTimestamp:

@@ -23,7 +23,18 @@ struct TextStyles {
   bool has_iso_intervals = false;
 };
 
-// The session state that input and output depend on.
+// The settings default_text_search_config, and the three thresholds of pg_trgm.
+struct SearchSettings {
+  // That of "english".
+  uint32_t configuration_oid = 13164;
+  double similarity_threshold = 0.3F;
+  double word_similarity_threshold = 0.6F;
+  double strict_word_similarity_threshold = 0.5F;
+
+  bool operator==(const SearchSettings&) const = default;
+};
+
+// The session state that input, output and stable functions depend on.
 struct FormatContext {
   // UTC by default. See types/time_zone.h.
   absl::TimeZone time_zone;
@@ -36,6 +47,7 @@ struct FormatContext {
   std::optional<std::string> zone_abbreviation = std::nullopt;
   // The text is for a restore: input accepts every computed value, and output avoids padding.
   bool is_restore = false;
+  SearchSettings search_settings{};
 };
 
 // Parses client input, validates its UTF-8, and applies `type.typmod` as an assignment does.

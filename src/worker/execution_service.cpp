@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "changes/block_load.h"
 #include "rpc/frame.h"
 #include "transaction/participant/access/advisory_locks.h"
 #include "transaction/participant/access/replica_wait.h"
@@ -31,12 +32,25 @@ Task<> wait_until_answerable(RequestContext& context) {
   const bool has_program = context.request.has_run_program();
   const Timestamp max_timestamp =
       has_program && !context.request.has_locking() ? context.get_snapshot() : kMaxTimestamp;
+  const ShardEnvironment& environment = context.environment;
   Timestamp revealed_timestamp = 0;
-  Duration delay{};
+  TimePoint inherited_end_time = TimePoint::min();
+  if (context.has_deferred_targets()) {
+    revealed_timestamp =
+        context.have_shards_changed() ? kMaxTimestamp : environment.max_shard_timestamp;
+    inherited_end_time = environment.inherited_delay_end_time;
+  }
   for (const RequestTarget& target : context.get_targets()) {
-    const Timestamp timestamp = std::min(target.primary->get_max_timestamp(), max_timestamp);
-    revealed_timestamp = std::max(revealed_timestamp, timestamp);
-    if (has_program) delay = std::max(delay, target.primary->get_response_delay(timestamp));
+    revealed_timestamp = std::max(revealed_timestamp, target.primary->get_max_timestamp());
+    inherited_end_time =
+        std::max(inherited_end_time, target.primary->get_inherited_delay_end_time());
+  }
+  revealed_timestamp = std::min(revealed_timestamp, max_timestamp);
+  Duration delay{};
+  if (has_program) {
+    delay = std::max(get_remaining_time(environment.loop, inherited_end_time),
+                     environment.acknowledgement_delay.get_remaining_delay(
+                         environment.loop.get_time(), revealed_timestamp));
   }
   // The grant of an advisory lock reveals the commit of its previous holder too.
   delay = std::max(delay, context.environment.clock.get_commit_wait(revealed_timestamp));
@@ -90,7 +104,7 @@ Timestamp ExecutionService::find_oldest_snapshot() {
 }
 
 Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller caller) {
-  RequestTargets targets;
+  AdmittedShards targets;
   try {
     targets = admit_request(shards_, request, caller.connection_id);
   } catch (const SqlError& error) {
@@ -207,7 +221,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   if (request.run_program().is_sequential()) co_await wait_for_earlier_requests(request, stream);
   if (request.is_long()) {
     co_await context.yield_if_needed();
-  } else if (!request.has_locking() && context.get_targets().size() > kMaxDirectShardCount) {
+  } else if (!request.has_locking() && context.get_shard_ids().size() > kMaxDirectShardCount) {
     co_await rpc_node_.get_loop().yield_to_foreground(/*used_time=*/0ns);
   }
   co_await execution.open_relation();
@@ -255,8 +269,11 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
   const auto load =
       request.run_program().is_load() ? std::make_unique<LoadAccess>(execution) : nullptr;
   ShardAccess& access = load ? static_cast<ShardAccess&>(*load) : execution;
-  const auto program = program_runner_.start_program(
-      request.run_program().program(), request.run_program().arguments(), inputs, access);
+  const auto& run = request.run_program();
+  const auto program =
+      load && run.program() == kBlockLoadProgram
+          ? start_block_load(inputs, access)
+          : program_runner_.start_program(run.program(), run.arguments(), inputs, access);
   // The next batch is produced while the previous one travels.
   while (co_await program->produce_batch(*response.mutable_batch())) {
     co_await stream.execution.yield_if_needed();
@@ -315,9 +332,13 @@ Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& resp
   // DDL continues only once every shard has its revocation, so one shard is enough.
   context.get_targets().front().primary->check_lock_tokens(context.request.lock_tokens());
   response.set_requests_receipts(stream.execution.get_provisional_reader().requests_receipts());
+  response.set_accepts_receipts(stream.execution.get_provisional_reader().accepts_receipts());
+  response.set_holds_hot_lock(stream.execution.get_locker().has_hot_lock());
   response.set_is_speculative(stream.execution.get_speculative_writer().has_incremented());
   stream.execution.get_validator().report_reads(response);
   response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
+  if (response.holds_hot_lock() || context.request.locking().holds_hot_lock())
+    rpc_node_.get_loop().expedite_next_message();
   rpc_node_.send_response(std::exchange(stream.caller, {}), response);
 }
 

@@ -3,7 +3,6 @@
 #include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
 #include "transaction/participant/access/advisory_locks.h"
-#include "transaction/participant/early_release/receipts.h"
 #include "worker/migration_handlers.h"
 #include "worker/monitoring_handlers.h"
 
@@ -30,6 +29,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
     : rpc_node_(rpc_node),
       shards_(rpc_node.get_loop(), store, clock),
       executions_(rpc_node, shards_, program_runner),
+      receipts_(rpc_node, cluster_view, shards_),
       recovery_(rpc_node, cluster_view, shards_),
       decision_expiry_(rpc_node, cluster_view, shards_, decision_retention) {
   register_method(&ParticipantService::take_snapshot);
@@ -61,7 +61,6 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
       });
   register_migration_handlers(rpc_node, shards_);
   register_monitoring_handlers(rpc_node, shards_);
-  register_receipt_handlers(rpc_node, shards_);
   rpc_node.add_disconnect_handler([this](ConnectionId id) { handle_disconnect(id); });
   rpc_node.get_loop().spawn_task(update_load_rates());
 }
@@ -178,6 +177,7 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   const std::shared_ptr<const PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
+  response.set_has_time_lease(environment.loop.get_time() < environment.clock.get_lease().expiry);
   response.set_start_time_nanoseconds(start_time.time_since_epoch().count());
   // A request with a timestamp only announces a snapshot, which the ceilings protect.
   ConfirmationRound round = 0;
@@ -261,6 +261,8 @@ Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRe
     co_await time_slice.yield_if_expired();
     votes.start_task(prepare_shard(request, shard_id, response));
   }
+  if (!request.receipt_shard_ids().empty())
+    rpc_node_.get_loop().spawn_task(receipts_.send_receipt(request));
   co_await votes.wait_for_tasks();
   shards_.get_environment().report_acknowledgement_delay(response,
                                                          response.max_prepare_timestamp());

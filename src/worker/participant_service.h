@@ -4,6 +4,7 @@
 #include "transaction/id_block.pb.h"
 #include "transaction/participant/commit/decision_expiry.h"
 #include "transaction/participant/commit/recovery.h"
+#include "transaction/participant/early_release/receipts.h"
 #include "worker/execution_service.h"
 
 namespace tessera {
@@ -51,6 +52,7 @@ class ParticipantService {
   RpcNode& rpc_node_;
   ShardSet shards_;
   ExecutionService executions_;
+  ReceiptExchange receipts_;
   TransactionRecovery recovery_;
   DecisionExpiry decision_expiry_;
 };

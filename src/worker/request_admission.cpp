@@ -34,7 +34,7 @@ RequestTarget find_target(ShardSet& shards, const proto::ExecuteRequest& request
                                     Duration(request.locking().transaction_age_nanoseconds()))) {
     throw make_draining_error(shard_id);
   }
-  return {std::move(primary), std::move(transaction)};
+  return {std::move(primary), std::move(transaction), static_cast<uint32_t>(index)};
 }
 
 // A predecessor can still prepare below the snapshot.
@@ -45,7 +45,7 @@ bool is_multi_shard_read(const proto::ExecuteRequest& request) {
 
 // A shard without undecided transactions is stable at once if the checks of
 // Execution::open_relation hold for all primaries of the loop.
-RequestTargets find_read_targets(ShardSet& shards, const proto::ExecuteRequest& request) {
+AdmittedShards find_read_targets(ShardSet& shards, const proto::ExecuteRequest& request) {
   const std::shared_ptr<PrimaryTable> table = shards.get_primary_table();
   const Timestamp snapshot = request.snapshot();
   const bool are_all_readable =
@@ -56,33 +56,35 @@ RequestTargets find_read_targets(ShardSet& shards, const proto::ExecuteRequest& 
                                                        snapshot);
                           }) &&
       table->has_leases(snapshot);
-  // One reference count then serves all targets, but retains the other primaries too.
-  const bool shares_table =
-      std::cmp_greater(2 * request.shard_ids_size(), table->get_primary_count());
+  const std::span<const ShardId> shard_ids(request.shard_ids().data(), request.shard_ids_size());
+  const std::span<const Epoch> epochs(request.epochs().data(), request.epochs_size());
   const std::vector<uint32_t>& undecided_counts = shards.get_environment().undecided_counts;
-  RequestTargets targets;
-  targets.reserve(request.shard_ids_size());
-  for (int index = 0; index < request.shard_ids_size(); ++index) {
-    const ShardId shard_id = request.shard_ids(index);
+  AdmittedShards admitted{.table = table};
+  admitted.targets.reserve(shard_ids.size());
+  const bool defers_targets = are_all_readable && table->has_only_shards(shard_ids, epochs);
+  for (size_t index = 0; index < shard_ids.size(); ++index) {
+    const ShardId shard_id = shard_ids[index];
+    const bool is_participant = get_prior_request_count(request, index) > 0;
+    if (defers_targets && index > 0 && !is_participant && undecided_counts[shard_id] == 0) continue;
     const PrimaryTable::Entry* entry = table->find_entry(shard_id);
-    if (entry == nullptr || entry->epoch != request.epochs(index) ||
-        get_prior_request_count(request, index) > 0) {
-      targets.push_back(find_target(shards, request, index));
-      continue;
+    if (entry == nullptr || entry->epoch != epochs[index] || is_participant) {
+      admitted.targets.push_back(find_target(shards, request, static_cast<int>(index)));
+    } else {
+      // The table's reference count is in the CPU's cache, unlike the primary's.
+      admitted.targets.push_back({.primary = {table, entry->primary.get()},
+                                  .shard_index = static_cast<uint32_t>(index),
+                                  .is_stable = are_all_readable && undecided_counts[shard_id] == 0,
+                                  .has_only_stored_rows = !entry->has_spills,
+                                  .is_load_counted = false});
     }
-    targets.push_back(
-        {.primary = shares_table ? std::shared_ptr<ShardParticipant>(table, entry->primary.get())
-                                 : entry->primary,
-         .is_stable = are_all_readable && undecided_counts[shard_id] == 0,
-         .has_only_stored_rows = !entry->has_spills,
-         .is_load_counted = false});
   }
-  return targets;
+  if (admitted.targets.size() == shard_ids.size()) admitted.table.reset();
+  return admitted;
 }
 
 }  // namespace
 
-RequestTargets admit_request(ShardSet& shards, const proto::ExecuteRequest& request,
+AdmittedShards admit_request(ShardSet& shards, const proto::ExecuteRequest& request,
                              ConnectionId connection_id) {
   if (request.shard_ids().empty() || request.epochs_size() != request.shard_ids_size()) {
     throw SqlError(SqlState::kInternalError, "ExecuteRequest has {} shard_ids and {} epochs",
@@ -110,7 +112,7 @@ RequestTargets admit_request(ShardSet& shards, const proto::ExecuteRequest& requ
     ++transaction->requests.accepted_count;
     ++transaction->requests.running_count;
   }
-  return targets;
+  return {std::move(targets)};
 }
 
 }  // namespace tessera

@@ -168,7 +168,7 @@ INVALID_STATEMENTS = {
     "SELECT count(*) FROM notes TABLESAMPLE SYSTEM (1)": "0A000",
     "SELECT * FROM notes TABLESAMPLE SYSTEM (1)": "0A000",
     "CREATE EVENT TRIGGER t ON sql_drop EXECUTE FUNCTION f()": "0A000",
-    "LISTEN events": "0A000",
+    "CHECKPOINT": "0A000",
     "COPY notes FROM 'notes.csv'": "0A000",
 }
 INVALID_MESSAGES.update(

@@ -16,6 +16,8 @@ COMMANDS = {
     "typeorm": ["node", CLIENTS_DIRECTORY / "node/typeorm_workload.js"],
     "drizzle": ["node", CLIENTS_DIRECTORY / "node/drizzle_workload.js"],
     "prisma": ["node", CLIENTS_DIRECTORY / "node/prisma_workload.js"],
+    "graphile_worker": ["node", CLIENTS_DIRECTORY / "node/graphile_workload.js"],
+    "pg_boss": ["node", CLIENTS_DIRECTORY / "node/pg_boss_workload.js"],
     "active_record": ["ruby", CLIENTS_DIRECTORY / "ruby/active_record_workload.rb"],
 }
 

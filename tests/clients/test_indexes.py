@@ -28,7 +28,8 @@ def connection(shared_cluster: LocalCluster) -> Iterator[psycopg.Connection]:
 
 
 def explain_query(connection: psycopg.Connection, query: str) -> str:
-    return "\n".join(line for (line,) in connection.execute(f"EXPLAIN {query}"))
+    lines = connection.execute(f"EXPLAIN {query}")
+    return "\n".join(line for (line,) in lines if not line.startswith("Suggested Index"))
 
 
 def check_indexes(connection: psycopg.Connection) -> int:

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "common/cluster_version.h"
 #include "rpc/frame.h"
 #include "rpc/transport.pb.h"
 #include "simulation/runtime/test_stream.h"
@@ -23,6 +24,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (data[0] % 2 == 0) {
     proto::RpcHandshake handshake;
     handshake.set_protocol_version(kRpcProtocolVersion);
+    write_version_range({}, handshake);
     ByteQueue output;
     append_frame(output, {.type = FrameType::kHandshake}, &handshake);
     stream.send_bytes(output.get_bytes());

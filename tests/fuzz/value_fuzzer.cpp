@@ -44,14 +44,18 @@ void check_input(uint8_t parser_selector, uint8_t type_selector, std::string_vie
   if (!is_column_type(type)) return;
   const std::optional<Value> value = run_parser(parser_selector % 5, input, type, context);
   // The binary format of regclass and its like has only the OID.
-  if (!value || is_oid_alias_type(is_array_type(type) ? get_element_type(type) : type)) return;
+  const TypeId element_type = is_array_type(type) ? get_element_type(type) : type;
+  if (!value || is_oid_alias_type(element_type)) return;
   const std::string text = format_value(*value, type, context);
-  std::string bytes;
-  append_binary_value(*value, type, bytes);
-  TESSERA_CHECK(are_values_equal(parse_binary_value(bytes, type), *value),
-                "binary format changes {}", text);
-  if (value->get_kind() == ValueKind::kJsonb || type == TypeId::kTextArray ||
-      is_defined_type(type)) {
+  const bool has_binary_format = element_type != TypeId::kTid;
+  if (has_binary_format) {
+    std::string bytes;
+    append_binary_value(*value, type, bytes);
+    TESSERA_CHECK(are_values_equal(parse_binary_value(bytes, type), *value),
+                  "binary format changes {}", text);
+  }
+  if (!has_binary_format || value->get_kind() == ValueKind::kJsonb || type == TypeId::kTextArray ||
+      is_defined_type(type) || type == TypeId::kInt8Range || type == TypeId::kNumRange) {
     TESSERA_CHECK(are_values_equal(parse_text_value(text, type, context), *value),
                   "text format changes {}", text);
   }

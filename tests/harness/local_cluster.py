@@ -119,12 +119,15 @@ class LocalCluster(Cluster):
     def run_admin(self, *arguments, check=True):
         return run_tessera("admin", *arguments, "--data-dir", self.directory, check=check)
 
-    def read_metric(self, name, metric_name):
-        """Returns the sum of the node's samples whose line contains `metric_name`."""
+    def fetch_metrics(self, name):
         url = f"http://127.0.0.1:{self.get_node(name)['http_port']}/metrics"
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(url, timeout=5) as response:
-            lines = response.read().decode().splitlines()
+            return response.read().decode()
+
+    def read_metric(self, name, metric_name):
+        """Returns the sum of the node's samples whose line contains `metric_name`."""
+        lines = self.fetch_metrics(name).splitlines()
         samples = [line for line in lines if metric_name in line and not line.startswith("#")]
         return sum(float(sample.split()[-1]) for sample in samples)
 

@@ -26,7 +26,7 @@ SETTINGS = {
 
 
 class PostgresServer:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, **settings: str) -> None:
         self.directory = directory
         self.port = reserve_ports()[0]
         self.uri = f"postgresql://postgres@127.0.0.1:{self.port}/postgres"
@@ -37,7 +37,7 @@ class PostgresServer:
             "--encoding=UTF8",
         )
         with (directory / "data/postgresql.conf").open("a") as configuration:
-            for name, value in {**SETTINGS, "port": str(self.port)}.items():
+            for name, value in {**SETTINGS, **settings, "port": str(self.port)}.items():
                 print(f"{name} = '{value}'", file=configuration)
 
     def run_program(self, program: str, *arguments: str) -> None:
@@ -66,10 +66,10 @@ class PostgresServer:
 
 
 @contextmanager
-def run_postgres_server() -> Iterator[PostgresServer]:
+def run_postgres_server(**settings: str) -> Iterator[PostgresServer]:
     # SERVER_USER cannot enter pytest's temporary directories.
     with tempfile.TemporaryDirectory(prefix="tessera-postgres-") as directory:
-        server = PostgresServer(Path(directory))
+        server = PostgresServer(Path(directory), **settings)
         server.start_server()
         try:
             yield server

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 TABLE_NAMES = ["t1", "t2", "t3", "t4"]
 VIEW_NAMES = ["v1", "v2"]
-DISTRIBUTIONS = ["undistributed", "colocated", "other", "mixed"]
+DISTRIBUTIONS = ["undistributed", "colocated", "other", "mixed", "partitioned"]
 KEY_VALUE_COUNT = 7
 INTEGER_TYPES = ["int", "int", "bigint", "smallint"]
 COLUMN_TYPES = {
@@ -71,11 +71,31 @@ def generate_index(generator: random.Random, table: str) -> str:
 
 def generate_distribution_call(generator: random.Random, table: str, distribution: str) -> str:
     """Returns "" for a table that stays on one shard."""
-    choices = {"undistributed": "-", "colocated": "k", "other": "jjjaks", "mixed": "kkj-**"}
+    choices = {"undistributed": "-", "colocated": "k", "other": "jjjaks", "mixed": "kkj-**",
+               "partitioned": "kkja-*"}
     column = generator.choice(choices[distribution])
     if column == "*":
         return f"SELECT create_reference_table('{table}')"
     return f"SELECT create_distributed_table('{table}', '{column}')" * (column != "-")
+
+
+def generate_partitions(generator: random.Random, table: str, depth: int = 0) -> list[str]:
+    """Returns the PARTITION BY clause of `table`, and the statements that partition all keys."""
+    bounds = {
+        "LIST (k)": ["FOR VALUES IN (0, 3, NULL)", "FOR VALUES IN (5)", "DEFAULT"],
+        "RANGE (j)": ["FOR VALUES FROM (4) TO (6)", "FOR VALUES FROM (MINVALUE) TO (2)", "DEFAULT"],
+        "RANGE (k, j)": ["FOR VALUES FROM (1, 3) TO (4, MINVALUE)",
+                         "FOR VALUES FROM (4, 2) TO (5, MAXVALUE)", "DEFAULT"],
+        "HASH (j)": [f"FOR VALUES WITH (MODULUS 2, REMAINDER {index})" for index in range(2)],
+    }
+    key = generator.choice(list(bounds))
+    statements = [f" PARTITION BY {key}"]
+    for index, bound in enumerate(bounds[key]):
+        name = f"{table}_{index}"
+        is_leaf = depth > 0 or generator.random() < 0.7
+        clause, *children = [""] if is_leaf else generate_partitions(generator, name, depth + 1)
+        statements += [f"CREATE TABLE {name} PARTITION OF {table} {bound}{clause}", *children]
+    return statements
 
 
 def generate_schema(seed: int, distribution: str) -> Schema:
@@ -91,7 +111,10 @@ def generate_schema(seed: int, distribution: str) -> Schema:
         generator.shuffle(columns)
         primary_key = generator.choice(PRIMARY_KEYS)
         columns += [f"PRIMARY KEY ({primary_key})"] * bool(primary_key)
-        schema.table_statements.append(f"CREATE TABLE {table} ({', '.join(columns)})")
+        is_partitioned = distribution == "partitioned"
+        clause, *partitions = generate_partitions(generator, table) if is_partitioned else [""]
+        schema.table_statements.append(f"CREATE TABLE {table} ({', '.join(columns)}){clause}")
+        schema.table_statements += partitions
         steps = [generate_index(generator, table) for _ in range(generator.choice([0, 0, 1, 3]))]
         steps += [generate_insert(generator, table, primary_key),
                   f"ALTER TABLE {table} DROP COLUMN dropped"]
@@ -99,6 +122,8 @@ def generate_schema(seed: int, distribution: str) -> Schema:
         split_index = generator.randrange(len(steps) + 1)
         schema.table_statements += steps[:split_index]
         schema.final_statements += steps[split_index:]
+        if is_partitioned:
+            schema.final_statements.append(f"TRUNCATE {table}_1")
         if call := generate_distribution_call(generator, table, distribution):
             schema.distribution_calls.append(call)
     return schema

@@ -15,8 +15,10 @@ CASE_PATHS = sorted((Path(__file__).parent / "cases").glob("*.sql"))
 DISTRIBUTION_LINE = re.compile(
     r"^SELECT create_(distributed|reference)_table\(.*\\g /dev/null$", re.MULTILINE
 )
-# A SELECT, INSERT, UPDATE or DELETE that starts a line, and ends one with its only semicolon.
-PLANNED_STATEMENT = re.compile(r"(?<=;\n)(?:SELECT|INSERT|UPDATE|DELETE|WITH)\b[^;\\]*;$", re.M)
+# A query or modification that starts a line, and ends one with its only semicolon.
+PLANNED_STATEMENT = re.compile(
+    r"(?<=;\n)(?:SELECT|INSERT|UPDATE|DELETE|MERGE|WITH)\b[^;\\]*;$", re.M
+)
 
 
 def read_case(path: Path, is_distributed: bool) -> str:

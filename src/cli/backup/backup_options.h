@@ -1,7 +1,11 @@
 #pragma once
 
 #include <chrono>
-#include <filesystem>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "coordinator/backup/backup_messages.pb.h"
 
 namespace tessera::backup {
 
@@ -10,10 +14,12 @@ inline constexpr int kMaxAttemptCount = 60;
 inline constexpr std::chrono::milliseconds kRetryDelay{500};
 
 struct BackupOptions {
-  std::filesystem::path path;
-  // The full backup on which an incremental one depends, or empty.
-  std::filesystem::path base_path;
+  proto::BackupLocation location;
+  // The URL of the full backup on which an incremental one depends, or empty.
+  std::string base_url{};
   size_t thread_count = 8;
+  // For the restore of an archive: a wall time, in nanoseconds since 1970.
+  std::optional<uint64_t> target_time{};
 };
 
 }  // namespace tessera::backup

@@ -2,14 +2,15 @@
 
 #include "cli/backup/backup_options.h"
 
-// Both functions throw std::runtime_error.
+// Both functions take a backup or an archive, and throw std::runtime_error.
 namespace tessera::backup {
 
-// Checks that the backup is complete, and the checksum of each of its files.
+// Checks every file that restore_backup would read.
 void verify_backup(const BackupOptions& options);
 
-// Loads the verified backup into the cluster that the PG* variables name, which must have
-// no roles or relations of its own.
-void restore_backup(const BackupOptions& options);
+// Does that too, and then fills the new cluster that the PG* variables name. After an
+// interruption, another call continues. With `is_standby`, the cluster then refuses writes, and
+// follow_archive can continue from the restored point.
+void restore_backup(const BackupOptions& options, bool is_standby = false);
 
 }  // namespace tessera::backup

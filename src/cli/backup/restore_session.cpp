@@ -25,9 +25,9 @@ bool has_committed(SqlConnection& connection, const std::string& transaction_id)
 }
 
 // A coordinator can briefly assign ids that the restore has skipped, and that have no status.
-std::string fetch_transaction_id(SqlConnection& connection) {
+std::string fetch_transaction_id(SqlConnection& connection, bool has_skipped_ids) {
   std::string id = connection.fetch_value("SELECT txid_current()");
-  if (get_id_block(std::stoull(id)) <= kRestoreIdBlockMargin)
+  if (has_skipped_ids && get_id_block(std::stoull(id)) <= kRestoreIdBlockMargin)
     throw QueryError({"40001", "the coordinator still assigns skipped transaction ids"}, nullptr);
   return id;
 }
@@ -58,7 +58,7 @@ SqlConnection::Rows RestoreSession::fetch_rows(const std::string& query) {
 }
 
 std::optional<QueryError> RestoreSession::try_transaction(
-    absl::FunctionRef<void(SqlConnection&)> run_statements) {
+    absl::FunctionRef<void(SqlConnection&)> run_statements, bool has_skipped_ids) {
   // Not empty while the outcome of a COMMIT is unknown.
   std::string transaction_id;
   std::optional<QueryError> refusal;
@@ -68,7 +68,7 @@ std::optional<QueryError> RestoreSession::try_transaction(
     connection.run_query("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE");
     try {
       run_statements(connection);
-      transaction_id = fetch_transaction_id(connection);
+      transaction_id = fetch_transaction_id(connection, has_skipped_ids);
       connection.run_query("COMMIT");
     } catch (const QueryError& error) {
       if (error.kind != bench::ErrorKind::kUnexpected || error.sqlstate == kDiskFullState) throw;

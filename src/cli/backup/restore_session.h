@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
 #include <optional>
 
 #include "cli/sql_connection.h"
@@ -13,7 +16,9 @@ class RestoreSession {
 
   // Calls `run_statements` in a transaction, and again after each transient error. Returns the
   // error if the server refuses the statements. Throws if the cluster cannot continue a restore.
-  std::optional<QueryError> try_transaction(absl::FunctionRef<void(SqlConnection&)> run_statements);
+  // `has_skipped_ids`: the caller has called tessera_skip_xact_ids.
+  std::optional<QueryError> try_transaction(absl::FunctionRef<void(SqlConnection&)> run_statements,
+                                            bool has_skipped_ids = true);
   // Calls `run_statements` until it throws no transient error. It must be idempotent.
   void run_with_retries(absl::FunctionRef<void(SqlConnection&)> run_statements);
   SqlConnection::Rows fetch_rows(const std::string& query);
@@ -30,7 +35,7 @@ class FailureLog {
   [[nodiscard]] size_t get_count() const { return count_; }
 
  private:
-  size_t count_ = 0;
+  std::atomic<size_t> count_ = 0;
 };
 
 }  // namespace tessera::backup

@@ -20,6 +20,8 @@ constexpr Clock::duration kMaxRetryDelay = 100ms;
 constexpr int kImmediateRetryCount = 3;
 // PL/pgSQL's no_data_found, for a statement that succeeds without the row that must exist.
 constexpr const char* kMissingRowSqlState = "P0002";
+// In place of a statement's result, it means that the statement has not committed.
+constexpr const char* kAdminShutdownSqlState = "57P01";
 
 }  // namespace
 
@@ -74,7 +76,12 @@ void Client::handle_connection_failure(const std::string& message) {
 }
 
 void Client::close_connection() {
-  if (state_ == State::kExecuting && is_last_statement() &&
+  // The response of a stopping server can still be in the input buffer.
+  if (state_ == State::kExecuting && !error_ && PQisBusy(connection_.get()) == 0)
+    error_ =
+        get_statement_error(connection_.get(), ResultHandle(PQgetResult(connection_.get())).get());
+  const bool is_refused = !has_result_ && error_ && error_->sqlstate == kAdminShutdownSqlState;
+  if (state_ == State::kExecuting && is_last_statement() && !is_refused &&
       !kTransactionTraits[transaction_->type].is_read_only) {
     finish_transaction(Outcome::kUnknown);
   }
@@ -154,6 +161,7 @@ void Client::send_statement() {
 
 void Client::await_reply(State state, int send_status) {
   set_state(state, to_duration(options_.timeout));
+  has_result_ = false;
   if (send_status == 0) {
     handle_connection_failure(PQerrorMessage(connection_.get()));
   } else {
@@ -197,6 +205,7 @@ void Client::accept_result(PGresult* result) {
     error_ = get_statement_error(connection_.get(), result);
     return;
   }
+  has_result_ = true;
   if (state_ != State::kExecuting) return;
   if (get_statement().requires_row && std::string_view(PQcmdTuples(result)) == "0") {
     error_ = {kMissingRowSqlState,
@@ -214,8 +223,8 @@ void Client::accept_result(PGresult* result) {
 }
 
 void Client::handle_reply() {
-  if (const std::optional<StatementError> error = std::exchange(error_, std::nullopt)) {
-    handle_error(*error);
+  if (error_) {
+    handle_error(StatementError(*error_));
   } else if (state_ == State::kRollingBack) {
     delay_retry();
   } else if (state_ == State::kPreparing) {
@@ -238,6 +247,7 @@ void Client::handle_error(const StatementError& error) {
     handle_connection_failure(error.message);
     return;
   }
+  error_.reset();
   if (kind == ErrorKind::kRetryable) {
     count_failed_try();
   } else if (kind == ErrorKind::kUnknownOutcome) {

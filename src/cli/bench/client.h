@@ -113,6 +113,8 @@ class Client {
   State state_ = State::kDisconnected;
   Clock::time_point deadline_ = Clock::time_point::max();
   bool has_unsent_output_ = false;
+  // The running statement has succeeded, whatever error follows.
+  bool has_result_ = false;
   std::bitset<kTransactionTypeCount * kMaxScriptLength> prepared_statements_;
 
   std::optional<Transaction> transaction_;

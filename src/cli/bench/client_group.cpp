@@ -175,8 +175,11 @@ void ClientGroup::record_error(const StatementError& error) {
 }
 
 void ClientGroup::record_connection_failure(bool was_connected, const std::string& message) {
-  if (!is_running_) throw std::runtime_error("could not connect a client: " + message);
-  if (was_connected) ++statistics_.disconnect_count;
+  if (was_connected) {
+    ++statistics_.disconnect_count;
+  } else if (!is_running_) {
+    throw std::runtime_error("could not connect a client: " + message);
+  }
 }
 
 TransactionStatistics ClientGroup::take_interval_statistics() {

@@ -10,11 +10,13 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "cli/admin_command.h"
 #include "cli/cluster/cluster_launcher.h"
 #include "cli/cluster/cluster_layout.h"
 #include "cli/cluster/cluster_probe.h"
 #include "cli/cluster/node_process.h"
 #include "cli/cluster/port_allocator.h"
+#include "cli/cluster/rolling_restart.h"
 #include "cli/controller_probe.h"
 #include "cli/local_files.h"
 #include "cli/node_commands.h"
@@ -32,6 +34,7 @@ struct ClusterArguments {
   std::optional<uint32_t> thread_count;
   uint32_t timeout_seconds = 120;
   bool is_json = false;
+  bool skips_finalization = false;
 };
 
 std::string quote_for_shell(const std::string& text) {
@@ -100,7 +103,9 @@ void print_table_status(const ClusterLayout& layout) {
                pid.has_value() ? std::to_string(*pid) : "-", get_client_port(node), node.http_port);
   }
   if (const auto status = fetch_controller_status(load_controller_endpoints(layout))) {
-    fmt::print("\n{}.\n", describe_shards(*status));
+    fmt::print("\n{}.\nThe cluster version is {}; this binary supports {}.\n",
+               describe_shards(*status), status->cluster_version(),
+               format_version_range(get_supported_versions()));
   } else {
     fmt::print("\nThe state of the shards is unknown: no controller is the leader.\n");
   }
@@ -127,6 +132,14 @@ void stop_cluster(const ClusterArguments& arguments) {
   const OpenFile lock = lock_data_directory(load_layout(arguments.data_directory).directory);
   const ClusterLayout layout = load_layout(arguments.data_directory);
   fmt::print("Stopped {} nodes.\n", stop_nodes(layout, layout.nodes));
+}
+
+void upgrade_cluster(const ClusterArguments& arguments) {
+  const OpenFile lock = lock_data_directory(load_layout(arguments.data_directory).directory);
+  const ClusterLayout layout = load_layout(arguments.data_directory);
+  restart_nodes_in_turn(layout, std::chrono::seconds(arguments.timeout_seconds));
+  if (!arguments.skips_finalization) return finalize_upgrade(load_controller_endpoints(layout));
+  fmt::print("The previous binary can return until `tessera admin finalize-upgrade`.\n");
 }
 
 void add_start_flags(CLI::App& start, ClusterArguments& arguments) {
@@ -190,6 +203,12 @@ void add_cluster_command(CLI::App& app) {
   add_command("status", "List the nodes", print_status)
       ->add_flag("--json", arguments->is_json, "Print JSON");
   add_command("env", "Print the PG* variables for clients", print_environment);
+  CLI::App* upgrade =
+      add_command("upgrade", "Restart the nodes in turn with this binary", upgrade_cluster);
+  upgrade->add_flag("--no-finalize", arguments->skips_finalization,
+                    "Keep the cluster version, so that the previous binary can return");
+  upgrade->add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for each node")
+      ->check(CLI::PositiveNumber);
   add_command("stop", "Stop every node", stop_cluster);
 }
 

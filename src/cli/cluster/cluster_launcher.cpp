@@ -226,4 +226,10 @@ size_t launch_cluster(ClusterLayout& layout, std::chrono::seconds timeout) {
   return launcher.get_started_nodes().size();
 }
 
+void restart_node(const ClusterLayout& layout, const LocalNode& node,
+                  std::chrono::seconds timeout) {
+  stop_node_gracefully(layout, node);
+  ClusterLauncher(layout).run_until_ready(timeout);
+}
+
 }  // namespace tessera

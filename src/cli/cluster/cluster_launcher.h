@@ -11,4 +11,8 @@ namespace tessera {
 // std::runtime_error that names the cause. The caller holds the lock of the directory.
 size_t launch_cluster(ClusterLayout& layout, std::chrono::seconds timeout);
 
+// Stops `node` gracefully, starts it with this binary, and returns once the cluster is ready.
+// Throws std::runtime_error that names the cause.
+void restart_node(const ClusterLayout& layout, const LocalNode& node, std::chrono::seconds timeout);
+
 }  // namespace tessera

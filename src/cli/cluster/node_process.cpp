@@ -142,4 +142,8 @@ size_t stop_nodes(const ClusterLayout& layout, const std::vector<LocalNode>& nod
   return stopped_count;
 }
 
+void stop_node_gracefully(const ClusterLayout& layout, const LocalNode& node) {
+  stop_nodes(layout, signal_nodes(layout, {node}, SIGTERM, kStopTimeout));
+}
+
 }  // namespace tessera

@@ -27,4 +27,7 @@ pid_t spawn_node(const ClusterLayout& layout, const LocalNode& node,
 // their number. A node that ignores SIGTERM is killed after a timeout.
 size_t stop_nodes(const ClusterLayout& layout, const std::vector<LocalNode>& nodes);
 
+// Lets `node` finish or hand over its work, and returns when it has exited.
+void stop_node_gracefully(const ClusterLayout& layout, const LocalNode& node);
+
 }  // namespace tessera

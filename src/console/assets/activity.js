@@ -69,5 +69,7 @@ export function renderStatements(rows) {
     ["Total", (row) => formatMilliseconds(row.total_exec_time), "number"],
     ["Mean", (row) => formatMilliseconds(row.mean_exec_time), "number"],
     ["Maximum", (row) => formatMilliseconds(row.max_exec_time), "number"],
+    ["On all workers", (row) => formatCount(row.all_worker_calls), "number"],
+    ["Suggested index", (row) => row.suggested_index ?? "", "long code"],
   ]);
 }

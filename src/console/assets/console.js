@@ -7,6 +7,7 @@ import {
   discardToken, hasToken, logIn, revokeToken, runStatement, storeExpiryReason, takeExpiryReason,
   QUERY_CANCELED, UnreachableError,
 } from "./api.js";
+import { renderArchive } from "./archive.js";
 import { renderThroughput } from "./charts.js";
 import { renderMoves, renderShards, setMovePermission } from "./cluster.js";
 import { createElement, createLink, getElement } from "./elements.js";
@@ -25,6 +26,7 @@ const PANELS = [
   ["moves", renderMoves, 1],
   ["prepared_xacts", renderPreparedTransactions, 2],
   ["lock_waits", renderLockWaits, 2],
+  ["archive", renderArchive, 5],
   ["statements", renderStatements, 10],
 ];
 

@@ -11,6 +11,7 @@
 #include "coordinator/state/session_computation.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/plan_statistics.h"
+#include "sql/planner/index_advice.h"
 #include "sql/planner/plan_estimates.h"
 
 namespace tessera {
@@ -83,6 +84,7 @@ Task<std::vector<Row>> run_explain(SessionContext& session, StatementCompiler& c
     BindingContext context = session.create_binding_context({});
     context.statistics = &table_statistics;
     options.estimates = estimate_plan_rows(plan, context);
+    options.suggested_indexes = suggest_global_indexes(plan, context);
   }
   const uint32_t shard_count = session.loop.cluster_view.get_shard_count();
   std::vector<Row> rows;

@@ -38,10 +38,10 @@ Task<> announce_table_lock(SessionContext& session, const RelationDescriptor& ta
 // A statement that still runs after the wait has lost its advisory lock, and gets another one.
 Task<> wait_for_running_statements(SessionContext& session, const RelationDescriptor& table,
                                    LockPolicy policy) {
-  co_await announce_table_lock(session, table, make_writer_oid(table.oid));
+  co_await announce_table_lock(session, table, make_writer_oid(table.get_root_oid()));
   const TransactionId id =
       co_await session.transaction.get_distributed_transaction().acquire_transaction_id();
-  const LockAnnouncement announcement{{make_writer_oid(table.oid)}, id};
+  const LockAnnouncement announcement{{make_writer_oid(table.get_root_oid())}, id};
   while (true) {
     co_await wait_for_target_statements(session, table, policy);
     const std::optional<LockModes> modes = co_await fetch_target_modes(
@@ -53,7 +53,7 @@ Task<> wait_for_running_statements(SessionContext& session, const RelationDescri
 
 Task<> exclude_readers(SessionContext& session, const RelationDescriptor& table,
                        LockWaitPolicy wait_policy) {
-  co_await announce_table_lock(session, table, table.oid);
+  co_await announce_table_lock(session, table, table.get_root_oid());
   if (!co_await session.access_share_locks.exclude_other_sessions(table, wait_policy)) {
     throw SqlError(SqlState::kSerializationFailure,
                    R"(could not lock table "{}": a reader that lost its lock can be committing)",
@@ -88,7 +88,7 @@ Task<bool> try_lock_table(SessionContext& session, const RelationDescriptor& tab
     }
   }
   const bool is_locked = co_await try_lock_on_shards(session, table, policy);
-  if (session.access_share_locks.is_announced_by_other(make_writer_oid(table.oid)))
+  if (session.access_share_locks.is_announced_by_other(make_writer_oid(table.get_root_oid())))
     session.access_share_locks.record_wait();
   co_return is_locked;
 }
@@ -220,7 +220,8 @@ Task<bool> wait_for_shard_locks(SessionContext& session, const RelationDescripto
 
 Task<bool> wait_for_announced_lock(SessionContext& session, const RelationDescriptor& table,
                                    LockMode mode, size_t kept_lock_count) {
-  if (!session.access_share_locks.is_announced_by_other(make_writer_oid(table.oid))) co_return true;
+  if (!session.access_share_locks.is_announced_by_other(make_writer_oid(table.get_root_oid())))
+    co_return true;
   co_return co_await try_lock_first_shard(session, table, mode, kept_lock_count);
 }
 
@@ -230,6 +231,10 @@ SqlError make_changing_table_error(std::string_view table_name) {
 }
 
 Task<> lock_tables(SessionContext& session, const ast::LockTableStatement& statement) {
+  // As in PostgreSQL. A stronger lock would block the replay.
+  if (session.loop.cluster_view.get_map().is_standby &&
+      statement.policy.mode > LockMode::kRowExclusive)
+    session.transaction.check_writable("LOCK TABLE");
   // It takes no snapshot, so SET TRANSACTION can follow it.
   session.transaction.lower_isolation_level();
   const absl::Cleanup restore_mark = [&session, is_marked = session.settings.has_started_query()] {

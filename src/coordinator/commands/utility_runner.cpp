@@ -115,17 +115,26 @@ Task<std::string_view> UtilityRunner::run_attempt(const CompiledStatement& compi
     co_await authorize_command(session_, *compiled.syntax);
     co_return "LOCK TABLE";
   }
-  if (compiled.find_node<ast::UnlistenStatement>() != nullptr) co_return "UNLISTEN";
+  if (const auto* command = compiled.find_node<ast::NotificationStatement>()) {
+    constexpr std::string_view kTags[] = {"LISTEN", "UNLISTEN", "NOTIFY"};
+    if (command->action != ast::NotificationStatement::Action::kNotify)
+      block_.reject_if_restricted("execute LISTEN or UNLISTEN");
+    session_.notifications.add_command(*command);
+    co_return kTags[static_cast<size_t>(command->action)];
+  }
   if (const auto* close = compiled.find_node<ast::CloseStatement>()) co_return close_cursor(*close);
   if (const auto* prepare = compiled.find_node<ast::PrepareStatement>()) {
+    block_.reject_if_restricted("execute PREPARE");
     if (!block_.has_single_statement()) co_await session_.transaction.fix_snapshot();
     co_await prepare_statement(compiled, *prepare);
     co_return "PREPARE";
   }
   if (const auto* deallocate = compiled.find_node<ast::DeallocateStatement>()) {
+    block_.reject_if_restricted("execute DEALLOCATE");
     co_return deallocate_statement(*deallocate);
   }
   if (const auto* discard = compiled.find_node<ast::DiscardStatement>()) {
+    block_.reject_if_restricted("execute DISCARD");
     const std::string_view tag = discard_state(*discard);
     using enum ast::DiscardStatement::Target;
     if (discard->target == kAll) co_await session_.advisory_locks.release_session_locks();
@@ -186,6 +195,7 @@ Task<> UtilityRunner::prepare_portal(Portal& portal) {
 
 Task<> UtilityRunner::declare_cursor(Portal& portal, const ast::DeclareCursorStatement& statement) {
   if (!statement.is_holdable) block_.reject_outside_block("DECLARE CURSOR");
+  if (statement.is_holdable) block_.reject_if_restricted("create a cursor WITH HOLD");
   const StatementPlan& plan = *portal.statement->compiled->plan;
   if (std::ranges::any_of(plan.ctes, &CtePlan::is_modifying) ||
       (statement.is_holdable && plan.takes_locks)) {
@@ -443,6 +453,7 @@ std::string_view UtilityRunner::discard_state(const ast::DiscardStatement& state
   block_.reject_inside_block("DISCARD ALL");
   portals_.remove_all_portals();
   session_.cursors.remove_all_cursors();
+  session_.notifications.add_command({ast::NotificationStatement::Action::kUnlisten, ""});
   compiler_.remove_named_statements();
   session_.settings.reset_all_settings();
   session_.transaction.get_id_reservation().cancel_reservation();

@@ -7,6 +7,30 @@
 #include "sql/executor/spill/spill_storage.h"
 
 namespace tessera {
+namespace {
+
+GlobalEntriesNode bind_entries(SessionContext& session, const DescriptorPtr& table,
+                               uint32_t position) {
+  return {table, bind_table_index(*table, position, session.create_binding_context({}))};
+}
+
+Task<> run_check(SessionContext& session, const GlobalEntriesNode& node,
+                 std::string_view operations, IsolationLevel level,
+                 std::vector<GlobalEntryOperation>* conflicts) {
+  SessionTransaction& transaction = session.transaction;
+  transaction.begin_statement(/*is_last_statement=*/false, level);
+  return check_locked_keys(node, operations, transaction.get_format_context(),
+                           transaction.get_distributed_transaction(), conflicts);
+}
+
+std::vector<size_t> list_sorted_ordinals(std::span<const GlobalEntryOperation> operations) {
+  std::vector<size_t> ordinals;
+  for (const GlobalEntryOperation& operation : operations) ordinals.push_back(operation.ordinal);
+  std::ranges::sort(ordinals);
+  return ordinals;
+}
+
+}  // namespace
 
 Task<> UniqueKeyVerifier::keep_duplicate_keys(DeferrableKeyWrites& keys) {
   std::vector<GlobalEntryOperation> duplicates;
@@ -45,28 +69,42 @@ Task<> UniqueKeyVerifier::run_operations(const DeferrableKeyWrites& keys,
 
 Task<> UniqueKeyVerifier::run_block(const DeferrableKeyWrites& keys, std::string_view operations,
                                     std::vector<GlobalEntryOperation>* duplicates) {
-  const BoundIndex index =
-      bind_table_index(*keys.table, keys.position, session_.create_binding_context({}));
-  SessionTransaction& transaction = session_.transaction;
-  const auto start_check = [&](IsolationLevel level, std::vector<GlobalEntryOperation>* results) {
-    transaction.begin_statement(/*is_last_statement=*/false, level);
-    return verify_unique_keys({keys.table, index}, operations, transaction.get_format_context(),
-                              transaction.get_distributed_transaction(), results);
-  };
+  const GlobalEntriesNode node = bind_entries(session_, keys.table, keys.position);
+  const SessionTransaction& transaction = session_.transaction;
   std::vector<GlobalEntryOperation> newest_duplicates;
-  co_await start_check(IsolationLevel::kReadCommitted,
-                       duplicates != nullptr ? &newest_duplicates : nullptr);
+  co_await run_check(session_, node, operations, IsolationLevel::kReadCommitted,
+                     duplicates != nullptr ? &newest_duplicates : nullptr);
   if (transaction.get_isolation_level() == IsolationLevel::kSerializable &&
       transaction.has_savepoint()) {
     // ROLLBACK TO releases the locks of the keys, so the check is repeated for the read set.
     std::vector<GlobalEntryOperation> snapshot_duplicates;
-    co_await start_check(IsolationLevel::kSerializable, &snapshot_duplicates);
+    co_await run_check(session_, node, operations, IsolationLevel::kSerializable,
+                       &snapshot_duplicates);
     if (snapshot_duplicates.size() > newest_duplicates.size()) {
       throw SqlError(SqlState::kSerializationFailure,
                      "could not serialize access due to concurrent delete");
     }
   }
   if (duplicates != nullptr) std::ranges::move(newest_duplicates, std::back_inserter(*duplicates));
+}
+
+Task<std::vector<size_t>> find_exclusion_conflicts(SessionContext& session, DescriptorPtr table,
+                                                   uint32_t position, std::string operations) {
+  const NestedStatementScope scope(session, StatementCaller::kPlan);
+  const GlobalEntriesNode node = bind_entries(session, table, position);
+  std::vector<GlobalEntryOperation> conflicts;
+  co_await run_check(session, node, operations, IsolationLevel::kReadCommitted, &conflicts);
+  const std::vector<size_t> ordinals = list_sorted_ordinals(conflicts);
+  const IsolationLevel level = session.transaction.get_isolation_level();
+  if (level == IsolationLevel::kReadCommitted || ordinals.empty()) co_return ordinals;
+  // As for a unique key, the snapshot must have the conflict too.
+  conflicts.clear();
+  co_await run_check(session, node, operations, level, &conflicts);
+  if (!std::ranges::includes(list_sorted_ordinals(conflicts), ordinals)) {
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not serialize access due to concurrent update");
+  }
+  co_return ordinals;
 }
 
 }  // namespace tessera

@@ -40,4 +40,9 @@ class UniqueKeyVerifier {
   std::map<std::pair<RelationId, std::string>, size_t> remaining_counts_;
 };
 
+// Implements SessionServices::find_excluded_rows.
+Task<std::vector<size_t>> find_exclusion_conflicts(SessionContext& session,
+                                                   std::shared_ptr<const RelationDescriptor> table,
+                                                   uint32_t position, std::string operations);
+
 }  // namespace tessera

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
 #include "catalog/triggers.h"
 #include "coordinator/events/deferrable_keys.h"
@@ -10,6 +11,7 @@
 #include "coordinator/events/foreign_keys/key_definition.h"
 #include "coordinator/routines/procedural/trigger_call.h"
 #include "coordinator/state/session_context.h"
+#include "coordinator/state/transaction_block.h"
 #include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/spill/row_spool.h"
 #include "sql/plan/plan_traversal.h"
@@ -67,7 +69,7 @@ bool is_key_dropped(const SessionCatalog& catalog, const ReferenceChange& change
   };
   return std::ranges::any_of(catalog.get_changes(), [&](const auto& entry) {
     const DescriptorPtr& table = entry.second;
-    return table && table->oid == change.relation->oid &&
+    return table && table->oid == change.relation->get_root_oid() &&
            std::ranges::none_of(table->foreign_keys, is_same_key) &&
            std::ranges::none_of(table->referencing_keys, is_same_key, &ReferencingKey::key);
   });
@@ -75,7 +77,8 @@ bool is_key_dropped(const SessionCatalog& catalog, const ReferenceChange& change
 
 void merge_change(const ReferenceChange& change, std::vector<ReferenceChange>& changes) {
   const auto same = std::ranges::find_if(changes, [&](const ReferenceChange& other) {
-    return other.relation->id == change.relation->id && other.kind == change.kind &&
+    return other.relation->id == change.relation->id &&
+           other.relation->oid == change.relation->oid && other.kind == change.kind &&
            other.relation->version == change.relation->version &&
            other.key_index == change.key_index;
   });
@@ -117,10 +120,11 @@ void DeferredEvents::reject_pending_events(const RelationDescriptor& table,
   const auto is_pending = [&](const Event& event) {
     if (event.state == Event::State::kFinished) return false;
     if (const auto* change = std::get_if<ReferenceChange>(&event.constraint))
-      return change->relation->oid == table.oid;
+      return change->relation->get_root_oid() == table.get_root_oid();
     const auto* trigger = std::get_if<TriggerReference>(&event.constraint);
-    return trigger != nullptr && event.changed_rows->trigger_events[trigger->modification_index]
-                                         .triggers->relation->oid == table.oid;
+    return trigger != nullptr &&
+           event.changed_rows->trigger_events[trigger->modification_index]
+                   .triggers->relation->get_root_oid() == table.get_root_oid();
   };
   if (std::ranges::none_of(events_, is_pending)) return;
   throw SqlError(SqlState::kObjectInUse, R"(cannot {} "{}" because it has pending trigger events)",
@@ -184,6 +188,7 @@ Task<std::shared_ptr<const StatementEvents>> DeferredEvents::take_triggers(
     }
   }
   if (triggers.empty()) co_return nullptr;
+  session_.block->reject_if_restricted("fire deferred trigger");
   const auto changed_rows = std::make_shared<StatementEvents>();
   changed_rows->row_order = events.row_order;
   size_t byte_count = sizeof(StatementEvents) + std::span(events.row_order).size_bytes();
@@ -244,7 +249,8 @@ Task<> DeferredEvents::set_constraints(const ast::SetConstraintsStatement& state
   if (statement.constraints.empty()) {
     modes_.set_all_modes(statement.is_deferred);
   } else {
-    const std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
+    std::vector<DescriptorPtr> entries = co_await session_.catalog.list_entries();
+    project_listed_partitions(entries);
     std::set<std::pair<std::string_view, std::string_view>> resolved_names;
     TimeSlice time_slice(session_.loop.event_loop);
     for (const ast::TableName& name : statement.constraints) {
@@ -300,7 +306,8 @@ Task<> DeferredEvents::run_started_events(std::span<const size_t> indexes) {
     for (const size_t index : batches[number]) {
       const auto* written_keys = std::get_if<DeferrableKeyWrites>(&events_[index].constraint);
       if (written_keys == nullptr) continue;
-      DescriptorPtr table = co_await session_.catalog.find_object(written_keys->table->oid);
+      DescriptorPtr table =
+          co_await session_.catalog.find_object(written_keys->table->get_root_oid());
       std::optional<DeferrableKeyWrites> keys = rebind_keys(*written_keys, std::move(table));
       if (!keys) continue;
       if (has_trigger) co_await pass.unique_keys.keep_duplicate_keys(*keys);
@@ -316,7 +323,7 @@ Task<> DeferredEvents::run_started_events(std::span<const size_t> indexes) {
     if (auto keys = unique_keys.extract(number)) {
       // A trigger can have changed the table.
       for (DeferrableKeyWrites& old_keys : keys.mapped()) {
-        DescriptorPtr table = co_await session_.catalog.find_object(old_keys.table->oid);
+        DescriptorPtr table = co_await session_.catalog.find_object(old_keys.table->get_root_oid());
         if (auto new_keys = rebind_keys(std::move(old_keys), std::move(table)))
           events.deferrable_keys.push_back(std::move(*new_keys));
       }

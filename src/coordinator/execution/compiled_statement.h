@@ -15,6 +15,7 @@
 namespace tessera {
 
 struct CompiledCall;
+struct RowSecurityRules;
 
 // The text of a Query or Parse message with its syntax trees.
 struct ParsedText {
@@ -67,6 +68,8 @@ struct CompiledStatement {
   std::vector<TypeId> literal_enum_types{};
   // Set for CALL, which has no `plan`.
   std::shared_ptr<const CompiledCall> call{};
+  // What `plan` was bound with, or null.
+  std::shared_ptr<const RowSecurityRules> row_security{};
   // The last successful check of `relation_uses`, which holds while the DescriptorCache is
   // unchanged.
   struct Authorization {

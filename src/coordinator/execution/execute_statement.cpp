@@ -379,7 +379,7 @@ bool is_modifying_plan(const StatementPlan& plan) {
 }
 
 std::string_view format_command(CommandKind command) {
-  constexpr std::string_view kNames[] = {"SELECT", "INSERT", "UPDATE", "DELETE", "COPY"};
+  constexpr std::string_view kNames[] = {"SELECT", "INSERT", "UPDATE", "DELETE", "COPY", "MERGE"};
   return kNames[static_cast<size_t>(command)];
 }
 

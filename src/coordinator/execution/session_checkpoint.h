@@ -14,6 +14,7 @@ class SessionCheckpoint {
   void restore_session() const {
     session_.sequence_values = sequence_values_;
     session_.deferred_events.restore_mark(deferred_events_);
+    session_.notifications.undo_commands(notification_command_count_);
   }
 
  private:
@@ -21,6 +22,7 @@ class SessionCheckpoint {
   // Each attempt starts with the same results of currval and lastval.
   const SessionSequenceValues sequence_values_ = session_.sequence_values;
   const DeferredEvents::Mark deferred_events_ = session_.deferred_events.create_mark();
+  const size_t notification_command_count_ = session_.notifications.get_command_count();
 };
 
 }  // namespace tessera

@@ -7,6 +7,7 @@
 #include "coordinator/commands/explain_runner.h"
 #include "coordinator/execution/compiled_call.h"
 #include "coordinator/execution/enum_literals.h"
+#include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/parameter_types.h"
 #include "coordinator/schema/statistics/planning_statistics.h"
 #include "coordinator/session/portal_names.h"
@@ -210,7 +211,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
             : plan_query(*query, declared_types, policy, *compiled);
     PlannedStatement planned = co_await planning;
     compiled->has_unchecked_names =
-        unchecked_count != session_.catalog.get_unchecked_lookup_count();
+        compiled->row_security || unchecked_count != session_.catalog.get_unchecked_lookup_count();
     reject_copied_view(*compiled);
     compiled->is_cacheable &= planned.is_cacheable;
     compiled->max_row_count = planned.max_row_count;
@@ -276,6 +277,8 @@ Task<std::shared_ptr<const CompiledStatement>> StatementCompiler::compile_with_r
   context.search_path = settings.search_path;
   context.format_context = settings.format_context;
   context.literal_enum_types = compiled->literal_enum_types = original.literal_enum_types;
+  compiled->row_security = original.row_security;
+  context.row_security = compiled->row_security.get();
   context.stored_expression_cache = nullptr;
   PlanningStatistics statistics(session_.loop);
   context.statistics = &statistics;
@@ -358,8 +361,12 @@ Task<PlannedStatement> StatementCompiler::plan_query_with_named_types(
 Task<PlannedStatement> StatementCompiler::plan_resolved_query(
     const ast::Statement& query, std::span<const DataType> declared_types, ParameterPolicy policy,
     CompiledStatement& compiled) {
+  compiled.row_security = nullptr;
+  if (needs_row_security_rules(compiled.relations))
+    compiled.row_security = co_await load_row_security_rules(session_, compiled.relations);
   BindingContext context =
       session_.create_binding_context(compiled.relations, &compiled.relation_uses);
+  context.row_security = compiled.row_security.get();
   if (compiled.literal_context) context.format_context = *compiled.literal_context;
   context.literal_enum_types = compiled.literal_enum_types;
   // The cache belongs to the loop's thread.
@@ -422,6 +429,11 @@ Task<> StatementCompiler::verify_parsed_types(const PreparedStatement& statement
       .with_hint("Prepare the statement again, and retry the transaction.");
 }
 
+bool StatementCompiler::needs_row_security_rules(std::span<const DescriptorPtr> tables) const {
+  return !bypasses_row_security_ &&
+         std::ranges::any_of(tables, &RelationDescriptor::has_row_security);
+}
+
 void StatementCompiler::describe_result(CompiledStatement& compiled) const {
   if (compiled.syntax != nullptr && compiled.syntax->is_plannable()) {
     compiled.returns_rows = compiled.plan->returns_rows();
@@ -476,8 +488,12 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   }
   const bool has_changed_table = !std::ranges::equal(tables, old->relations, is_same_version);
   if (has_changed_table) co_await verify_parsed_types(statement, tables);
+  std::shared_ptr<const RowSecurityRules> rules;
+  if (needs_row_security_rules(tables)) rules = co_await load_row_security_rules(session_, tables);
+  const bool has_changed_rules =
+      rules && old->row_security ? *rules != *old->row_security : rules != old->row_security;
   const bool keeps_literals = !has_analysis_since(statement);
-  if (has_changed_table || statement.is_evicted ||
+  if (has_changed_table || has_changed_rules || statement.is_evicted ||
       (!keeps_literals && !old->literal_enum_types.empty()) || has_outdated_statistics(*old) ||
       !std::ranges::equal(parameter_types, old->parameter_types, {}, &DataType::get_declared_type,
                           &DataType::get_declared_type)) {

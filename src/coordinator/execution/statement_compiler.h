@@ -65,7 +65,9 @@ void check_result_unchanged(const CompiledStatement& described, const CompiledSt
 // Compiles the statements of one session, and holds its prepared statements.
 class StatementCompiler {
  public:
-  explicit StatementCompiler(SessionContext& session) : session_(session) {}
+  // The statements that enforce foreign keys see all rows.
+  explicit StatementCompiler(SessionContext& session, bool bypasses_row_security = false)
+      : session_(session), bypasses_row_security_(bypasses_row_security) {}
 
   // Validates the encoding of `text` and parses it.
   Task<std::shared_ptr<const ParsedText>> parse_text(std::string_view text,
@@ -146,12 +148,15 @@ class StatementCompiler {
   Task<> verify_parsed_types(const PreparedStatement& statement,
                              std::span<const DescriptorPtr> tables);
   [[nodiscard]] PlanCache::Key add_scope(PlanCache::Key key) const {
-    key.scope_id = session_.catalog.get_scope_id();
+    // A client that sends the same text must not get a plan without policies.
+    key.scope_id = (session_.catalog.get_scope_id() << 1) | uint64_t{bypasses_row_security_};
     return key;
   }
+  [[nodiscard]] bool needs_row_security_rules(std::span<const DescriptorPtr> tables) const;
   void describe_result(CompiledStatement& compiled) const;
 
   SessionContext& session_;
+  bool bypasses_row_security_;
   PreparedStatementPtr unnamed_statement_;
   absl::flat_hash_map<std::string, PreparedStatementPtr> named_statements_;
   // A charged statement has been compiled since evict_statements.

@@ -1,11 +1,14 @@
 #include "coordinator/introspection/session_activity.h"
 
+#include <re2/re2.h>
+
 #include "coordinator/commands/roles/revocation_blockers.h"
 #include "coordinator/introspection/monitoring/lock_views.h"
 #include "coordinator/introspection/session_activity.pb.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/state/session_context.h"
+#include "sql/parser/normalization.h"
 #include "types/time_zone.h"
 #include "types/utf8.h"
 
@@ -23,6 +26,11 @@ constexpr Duration kActivityTimeout = 2s;
 
 Task<> add_sessions(RpcPeer& peer, const Request& request, Response& merged) {
   merged.MergeFrom((co_await peer.call_method<Response>(request, kActivityTimeout)).response);
+}
+
+Task<> confirm_session_absence(RpcPeer& peer, const Request& request, bool& is_absent) {
+  const auto result = co_await peer.call_method<Response>(request, kActivityTimeout);
+  if (result.error || !result.response.sessions().empty()) is_absent = false;
 }
 
 // Omits the sessions of coordinators that do not answer.
@@ -80,6 +88,12 @@ Task<> authorize_signal(SessionContext& caller, uint32_t target_role_oid) {
                  "must be a member of the session's role or of pg_signal_backend");
 }
 
+// It can contain the password of a publisher.
+bool can_have_connection_string(std::string_view query) {
+  static const RE2 kPattern(R"((?is)\bsubscription\b.*\bconnection)");
+  return RE2::PartialMatch({query.data(), query.size()}, kPattern);
+}
+
 prometheus::Gauge& get_session_gauge() { return get_gauge("sessions", "Open SQL sessions."); }
 
 // The times are timestamptz values.
@@ -119,6 +133,13 @@ void SessionActivity::record_statement(std::string_view text) {
   if (!transaction_start_time_) transaction_start_time_ = query_start_time_;
 }
 
+void SessionActivity::record_transaction_end(bool is_committed) {
+  using enum UsageCounters::Event;
+  if (!transaction_start_time_) return;
+  session_.loop.statement_recorder.get_usage().record_event(session_.catalog.get_database_oid(),
+                                                            is_committed ? kCommit : kRollback);
+}
+
 void SessionActivity::record_idle_state(BlockStatus status) {
   idle_status_ = status;
   state_change_time_ = read_clock();
@@ -148,7 +169,8 @@ void SessionActivity::describe_session(Response::Session& description) const {
                         : idle_status_ == BlockStatus::kIdle   ? "idle"
                         : idle_status_ == BlockStatus::kFailed ? "idle in transaction (aborted)"
                                                                : "idle in transaction");
-  description.set_query(query_);
+  description.set_query(can_have_connection_string(query_) ? normalize_statement(query_).text
+                                                           : query_);
   description.set_snapshot(
       session_.transaction.get_distributed_transaction().get_shareable_snapshot());
   for (const TransactionId id :
@@ -198,6 +220,16 @@ Task<bool> has_session(LoopContext& loop, int32_t process_id) {
   Request request;
   request.set_process_id(process_id);
   co_return !(co_await fetch_sessions(loop, request)).sessions().empty();
+}
+
+Task<bool> has_session_ended(LoopContext& loop, int32_t process_id) {
+  Request request;
+  request.set_process_id(process_id);
+  bool has_ended = true;
+  co_await call_coordinators(loop.rpc_node, loop.cluster_view, [&](RpcPeer& peer) {
+    return confirm_session_absence(peer, request, has_ended);
+  });
+  co_return has_ended;
 }
 
 Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp snapshot) {

@@ -43,6 +43,7 @@ class SessionActivity {
   void record_statement(std::string_view text);
   void record_error() { has_failed_ = true; }
   void record_recovery() { has_failed_ = false; }
+  void record_transaction_end(bool is_committed);
   void record_idle_state(BlockStatus status);
   // A cursor or portal can continue to read `index_ids` until the transaction ends.
   void record_suspended_scans(std::span<const RelationId> index_ids);
@@ -80,6 +81,8 @@ Task<proto::SessionActivityResponse> fetch_locking_sessions(LoopContext& loop);
 
 // Whether a coordinator that answers has the session `process_id`.
 Task<bool> has_session(LoopContext& loop, int32_t process_id);
+// Whether all coordinators that are alive confirm that they do not have it.
+Task<bool> has_session_ended(LoopContext& loop, int32_t process_id);
 // Whether the session `process_id`, on any coordinator, has `snapshot` as its shareable snapshot.
 Task<bool> is_snapshot_in_use(LoopContext& loop, int32_t process_id, Timestamp snapshot);
 

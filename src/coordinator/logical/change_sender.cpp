@@ -55,20 +55,13 @@ PgoutputOptions parse_pgoutput_options(const ReplicationCommand& command) {
   return options;
 }
 
-struct RequestedPublication {
-  std::string name;
-  // Its definition at the stream's position. If it does not exist there, the last one that it had,
-  // or the one at the start of the command.
-  DescriptorPtr entry;
-  bool exists = false;
-};
-
 class ChangeSender final : public TableChangeConsumer {
  public:
   // The session has acquired `slot`.
   ChangeSender(SessionContext& session, ReplicationSlot& slot, Timestamp start_position,
-               WireFormat format, std::vector<RequestedPublication> publications)
+               WireFormat format, std::vector<RequestedPublication> publications, RoleRights rights)
       : session_(session),
+        rights_(std::move(rights)),
         slot_(slot),
         publications_(std::move(publications)),
         lsn_mapper_(slot.legacy_lsn_limit.value_or(0),
@@ -109,38 +102,58 @@ class ChangeSender final : public TableChangeConsumer {
     writer_.forget_relations();
   }
 
-  [[nodiscard]] std::optional<Interest> get_interest(
-      const RelationDescriptor& table) const override {
-    std::optional<Interest> interest;
-    for (const auto& [name, entry, exists] : publications_) {
-      if (entry->get_definition<PublicationDefinition>().actions == 0 ||
-          !is_table_published(*entry, table))
-        continue;
-      if (exists) {
-        return Interest{.needs_old_rows = table.primary_key.empty() ||
-                                          list_identity_columns(table) != table.primary_key};
-      }
-      interest = {.error = make_undefined_publication_error(name).with_detail(
-                      fmt::format(R"(It did not exist when table "{}" was changed.)", table.name))};
-    }
-    return interest;
+  [[nodiscard]] std::shared_ptr<PublishedTable> find_published_table(
+      const DescriptorPtr& table) const override {
+    std::vector<RequestedPublication> publications = publications_;
+    std::erase_if(publications, [&](const RequestedPublication& publication) {
+      return !sends_table_changes(*publication.entry, *table);
+    });
+    if (publications.empty()) return nullptr;
+    return std::make_shared<PublishedTable>(session_, table, std::move(publications));
   }
 
-  Task<> write_change(const DescriptorPtr& table, const proto::RowChange& change) override {
+  Task<> write_change(const SelectedTable& table, const StreamTarget& target,
+                      const proto::RowChange& change) override {
     check_slot_is_valid(session_, slot_);
-    if (session_.client.is_output_full()) return write_change_after_flush(table, change);
-    return writer_.write_change(table, change);
+    if (rights_.is_restricted_by(*table.descriptor)) {
+      throw SqlError(SqlState::kInsufficientPrivilege,
+                     R"(replication would bypass the row-level security policies of table "{}")",
+                     table.descriptor->name)
+          .with_hint("Give the role BYPASSRLS.");
+    }
+    if (!target.row_filters.empty()) return write_filtered_change(target, change);
+    return send_change(target, change);
+  }
+
+  // An update that moves its row into or out of the filters becomes an insertion or a deletion.
+  Task<> write_filtered_change(const StreamTarget& target, const proto::RowChange& change) {
+    const bool has_old_row =
+        change.has_old_row() && target.includes_row(change.old_row(), filter_context_);
+    const bool has_new_row =
+        change.has_new_row() && target.includes_row(change.new_row(), filter_context_);
+    if (!has_old_row && !has_new_row) co_return;
+    proto::RowChange part = change;
+    if (!has_old_row) part.clear_old_row();
+    if (!has_new_row) part.clear_new_row();
+    if (has_old_row != has_new_row)
+      part.set_kind(has_old_row ? proto::RowChange::DELETION : proto::RowChange::INSERTION);
+    co_await send_change(target, part);
+  }
+
+  Task<> send_change(const StreamTarget& target, const proto::RowChange& change) {
+    if (session_.client.is_output_full()) return send_change_after_flush(target, change);
+    return writer_.write_change(target, change);
   }
 
   // The output buffer keeps its capacity, and is not charged.
-  Task<> write_change_after_flush(const DescriptorPtr& table, const proto::RowChange& change) {
+  Task<> send_change_after_flush(const StreamTarget& target, const proto::RowChange& change) {
     co_await flush_changes();
-    co_await writer_.write_change(table, change);
+    co_await writer_.write_change(target, change);
   }
 
   void write_truncation(Timestamp commit_timestamp,
-                        std::span<const DescriptorPtr> tables) override {
-    writer_.write_truncation(commit_timestamp, tables);
+                        std::span<const StreamTargetPtr> targets) override {
+    writer_.write_truncation(commit_timestamp, targets);
   }
 
   void end_transaction() override {
@@ -229,11 +242,13 @@ class ChangeSender final : public TableChangeConsumer {
   }
 
   SessionContext& session_;
+  const RoleRights rights_;
   ReplicationSlot& slot_;
   std::vector<RequestedPublication> publications_;
   StreamLsnMapper lsn_mapper_;
   PgoutputWriter writer_;
   TableChangeStream stream_;
+  EvaluationContext filter_context_{.functions = session_.transaction.create_function_context()};
   TimePoint reply_time_ = session_.get_time();
   TimePoint keepalive_time_ = reply_time_;
   TimePoint save_time_ = reply_time_ + kSlotSaveInterval;
@@ -260,17 +275,18 @@ Task<> send_slot_changes(SessionContext& session, const ReplicationCommand& comm
     if (!entry) throw make_undefined_publication_error(name);
     publications.push_back({name, std::move(entry)});
   }
+  const RoleRights rights = co_await session.access.load_rights();
   ReplicationSlot slot = co_await acquire_slot(session, command.slot_name);
   std::exception_ptr failure;
   try {
     ChangeSender sender(session, slot, convert_lsn_to_position(command.start_lsn), options.format,
-                        std::move(publications));
+                        std::move(publications), rights);
     co_await sender.send_changes();
   } catch (const SqlError&) {
     failure = std::current_exception();
   }
   // An invalidation can be the cause of `failure`.
-  if (!co_await update_slot(session.loop, slot, /*new_owner_id=*/0))
+  if (!co_await release_slot(session, slot))
     check_slot_is_valid(session, co_await fetch_slot(session.loop, slot.name));
   if (failure) std::rethrow_exception(failure);
 }

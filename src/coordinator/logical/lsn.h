@@ -1,12 +1,11 @@
 #pragma once
 
 #include "common/ids.h"
+#include "types/lsn_value.h"
 
 // A position in the change stream is a timestamp, and follows the commits below it. Each position
 // has two LSNs, so a client that confirms a message's LSN plus 1 confirms the same commits.
 namespace tessera {
-
-using Lsn = uint64_t;
 
 // The LSNs up to this one come from release 0.4, where an LSN was the position itself.
 inline constexpr Lsn kMaxLegacyLsn = Lsn{1} << 61;

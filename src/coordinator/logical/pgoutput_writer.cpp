@@ -91,10 +91,12 @@ void PgoutputWriter::describe_type(DataType type) {
   session_.client.send_copy_data(message_);
 }
 
-const PgoutputWriter::SentRelation& PgoutputWriter::describe_relation(const DescriptorPtr& table) {
+const PgoutputWriter::SentRelation& PgoutputWriter::describe_relation(const StreamTarget& target) {
+  const DescriptorPtr& table = target.table;
   SentRelation& relation = relations_[table->oid];
-  if (relation.table == table) return relation;
-  relation = {table, list_published_columns(*table), list_identity_columns(*table)};
+  if (relation.table == table && relation.columns == target.columns) return relation;
+  relation = {table, target.columns, list_identity_columns(*table, target.columns),
+              target.sends_old_rows};
   for (const uint32_t index : relation.columns) describe_type(table->columns[index].type);
   start_message('R');
   append_number(table->oid, 4);
@@ -141,7 +143,7 @@ void PgoutputWriter::encode_change(const SentRelation& relation, const proto::Ro
   constexpr std::string_view kMessageTypes = "DUI";
   start_message(kMessageTypes[change.kind()]);
   append_number(relation.table->oid, 4);
-  if (change.has_old_row()) {
+  if (change.has_old_row() && (!change.has_new_row() || relation.sends_old_rows)) {
     message_ += relation.identity_columns.empty() ? 'O' : 'K';
     append_tuple(relation, change.old_row(), /*is_identity=*/true);
   }
@@ -151,9 +153,9 @@ void PgoutputWriter::encode_change(const SentRelation& relation, const proto::Ro
   }
 }
 
-Task<> PgoutputWriter::write_change(const DescriptorPtr& table, const proto::RowChange& change) {
+Task<> PgoutputWriter::write_change(const StreamTarget& target, const proto::RowChange& change) {
   begin_transaction(change.commit_timestamp());
-  const SentRelation& relation = describe_relation(table);
+  const SentRelation& relation = describe_relation(target);
   try {
     const auto reject_large_value = [](size_t) { throw LongCall(); };
     const LargeValueScope scope(reject_large_value);
@@ -171,13 +173,13 @@ Task<> PgoutputWriter::write_change(const DescriptorPtr& table, const proto::Row
 }
 
 void PgoutputWriter::write_truncation(Timestamp commit_timestamp,
-                                      std::span<const DescriptorPtr> tables) {
+                                      std::span<const StreamTargetPtr> targets) {
   begin_transaction(commit_timestamp);
-  for (const DescriptorPtr& table : tables) describe_relation(table);
+  for (const StreamTargetPtr& target : targets) describe_relation(*target);
   start_message('T');
-  append_number(tables.size(), 4);
+  append_number(targets.size(), 4);
   append_number(/*number=*/0, 1);
-  for (const DescriptorPtr& table : tables) append_number(table->oid, 4);
+  for (const StreamTargetPtr& target : targets) append_number(target->table->oid, 4);
   session_.client.send_copy_data(message_);
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "changes/change_messages.pb.h"
+#include "coordinator/logical/published_table.h"
 #include "coordinator/logical/replication_command.h"
 #include "coordinator/logical/stream_lsn_mapper.h"
 #include "coordinator/state/session_context.h"
@@ -28,8 +29,8 @@ class PgoutputWriter {
         progress_lsn_(lsn_mapper.get_start_lsn(start_position)) {}
 
   // These two first send Begin, Type and Relation if those are due.
-  Task<> write_change(const DescriptorPtr& table, const proto::RowChange& change);
-  void write_truncation(Timestamp commit_timestamp, std::span<const DescriptorPtr> tables);
+  Task<> write_change(const StreamTarget& target, const proto::RowChange& change);
+  void write_truncation(Timestamp commit_timestamp, std::span<const StreamTargetPtr> targets);
   // The next change of each table gets a Relation message.
   void forget_relations() { relations_.clear(); }
   // Sends Commit if there has been a Begin.
@@ -47,6 +48,7 @@ class PgoutputWriter {
     std::vector<uint32_t> columns;
     // Empty for a full identity.
     std::vector<uint32_t> identity_columns;
+    bool sends_old_rows = false;
 
     [[nodiscard]] bool is_identity_column(uint32_t index) const {
       return identity_columns.empty() || std::ranges::count(identity_columns, index) > 0;
@@ -56,7 +58,7 @@ class PgoutputWriter {
   void advance_progress(Timestamp position);
   void begin_transaction(Timestamp commit_timestamp);
   void describe_type(DataType type);
-  const SentRelation& describe_relation(const DescriptorPtr& table);
+  const SentRelation& describe_relation(const StreamTarget& target);
   void start_message(char type);
   void append_number(uint64_t number, size_t byte_count);
   void encode_change(const SentRelation& relation, const proto::RowChange& change);

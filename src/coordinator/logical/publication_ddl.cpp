@@ -2,7 +2,9 @@
 
 #include "catalog/publications.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/logical/published_subsets.h"
 #include "coordinator/logical/replication_command.h"
+#include "coordinator/logical/slot_store.h"
 #include "coordinator/schema/access_control/role_directory.h"
 
 namespace tessera {
@@ -40,15 +42,17 @@ void apply_publication_options(std::span<const ast::Option> options,
     } else if (option.name != "publish_via_partition_root") {
       throw SqlError(SqlState::kSyntaxError, R"(unrecognized publication parameter: "{}")",
                      option.name);
-    } else if (parse_boolean_option(option.name, option.value.value_or("true"))) {
-      throw SqlError(SqlState::kFeatureNotSupported, "publish_via_partition_root is not supported");
+    } else {
+      definition.publishes_via_root =
+          parse_boolean_option(option.name, option.value.value_or("true"));
     }
   }
 }
 
 Task<> check_table_can_be_published(SessionContext& session, const RelationDescriptor& table) {
   (co_await session.access.load_rights()).require_ownership(table);
-  if (table.kind == RelationKind::kTable && table.persistence == RelationPersistence::kPermanent)
+  if (table.kind == RelationKind::kTable && !table.is_materialized_view() &&
+      table.persistence == RelationPersistence::kPermanent)
     co_return;
   throw SqlError(SqlState::kInvalidParameterValue, R"(cannot add relation "{}" to publication)",
                  table.name)
@@ -62,14 +66,28 @@ Task<> change_published_tables(SessionContext& session, const ast::PublicationSt
   if (definition.has_all_tables)
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                    R"(publication "{}" is defined as FOR ALL TABLES)", statement.name);
-  if (statement.action == kSet) definition.table_oids.clear();
-  std::set<uint32_t> named_oids;
-  for (const ast::TableName& name : statement.tables) {
+  if (statement.action == kSet) {
+    definition.table_oids.clear();
+    definition.subsets.clear();
+  }
+  // By OID, whether its first mention has a subset.
+  std::map<uint32_t, bool> named_oids;
+  for (const ast::PublishedTable& syntax : statement.tables) {
     const DescriptorPtr table =
-        co_await lock_object(session, {.name = name}, /*requires_kind=*/false);
-    if (!named_oids.insert(table->oid).second) continue;
+        co_await lock_object(session, {.name = syntax.name}, /*requires_kind=*/false);
+    if (const auto [first, is_new] = named_oids.emplace(table->oid, syntax.has_subset()); !is_new) {
+      if (!first->second && !syntax.has_subset()) continue;
+      throw SqlError(SqlState::kDuplicateObject,
+                     R"(conflicting or redundant WHERE clauses or column lists for table "{}")",
+                     table->name);
+    }
+    definition.subsets.erase(table->oid);
     const bool was_member = std::erase(definition.table_oids, table->oid) > 0;
     if (statement.action == kDropTables) {
+      if (syntax.has_subset())
+        throw SqlError(
+            SqlState::kSyntaxError,
+            "cannot use a WHERE clause or a column list when removing a table from a publication");
       if (was_member) continue;
       throw SqlError(SqlState::kUndefinedObject, R"(relation "{}" is not part of the publication)",
                      table->name);
@@ -80,6 +98,9 @@ Task<> change_published_tables(SessionContext& session, const ast::PublicationSt
                      R"(relation "{}" is already member of publication "{}")", table->name,
                      statement.name);
     definition.table_oids.push_back(table->oid);
+    if (syntax.has_subset())
+      definition.subsets.emplace(table->oid,
+                                 co_await bind_published_subset(session, syntax, *table));
   }
 }
 
@@ -92,7 +113,8 @@ uint32_t resolve_identity_index(const RelationDescriptor& table, const std::stri
   const auto make_error = [&](SqlState sqlstate, std::string_view property) {
     return SqlError(sqlstate, R"(cannot use {} index "{}" as replica identity)", property, name);
   };
-  if (!index->is_unique) throw make_error(SqlState::kWrongObjectType, "non-unique");
+  if (!index->is_unique || index->is_exclusion)
+    throw make_error(SqlState::kWrongObjectType, "non-unique");
   if (index->is_deferrable()) throw make_error(SqlState::kFeatureNotSupported, "non-immediate");
   if (!index->predicate.empty()) throw make_error(SqlState::kFeatureNotSupported, "partial");
   if (index->state != IndexState::kValid)
@@ -144,6 +166,21 @@ Task<> define_publication(SessionContext& session, const ast::PublicationStateme
   co_await change_published_tables(session, statement, definition);
   co_await (old_entry ? session.catalog.replace_entry(*old_entry, std::move(publication))
                       : session.catalog.insert_entry(std::move(publication)));
+}
+
+Task<> reject_streamed_table(SessionContext& session, const RelationDescriptor& table,
+                             std::string_view action, bool requires_via_root) {
+  const std::vector<ReplicationSlot> slots = co_await list_slots(session.loop);
+  if (std::ranges::count(slots, table.database_oid, &ReplicationSlot::database_oid) == 0) co_return;
+  for (const DescriptorPtr& entry : co_await session.catalog.list_entries()) {
+    if (entry->kind != RelationKind::kPublication || !sends_table_changes(*entry, table)) continue;
+    if (requires_via_root && !entry->get_definition<PublicationDefinition>().publishes_via_root)
+      continue;
+    throw SqlError(
+        SqlState::kFeatureNotSupported,
+        R"({} is not supported while publication "{}" has table "{}" and a replication slot exists)",
+        action, entry->name, table.name);
+  }
 }
 
 void set_replica_identity(const ast::AlterAction& action, RelationDescriptor& table) {

@@ -26,7 +26,7 @@ class ReplicationCommandParser {
       if (!consume_keyword("slot")) throw make_physical_error();
       command_ = {kStartReplication, parse_identifier()};
       if (!consume_keyword("logical")) throw make_physical_error();
-      command_.start_lsn = parse_lsn();
+      command_.start_lsn = parse_start_lsn();
       parse_options();
     } else if (consume_keyword("base_backup") || consume_keyword("timeline_history") ||
                consume_keyword("read_replication_slot")) {
@@ -88,12 +88,11 @@ class ReplicationCommandParser {
     return name;
   }
 
-  Lsn parse_lsn() {
-    static const RE2 kLsn("([[:xdigit:]]{1,8})/([[:xdigit:]]{1,8})");
-    uint32_t high = 0;
-    uint32_t low = 0;
-    if (!consume_pattern(kLsn, RE2::Hex(&high), RE2::Hex(&low))) throw make_syntax_error("an LSN");
-    return Lsn{high} << 32 | low;
+  Lsn parse_start_lsn() {
+    static const RE2 kLsn("([[:xdigit:]]{1,8}/[[:xdigit:]]{1,8})");
+    std::string text;
+    if (!consume_pattern(kLsn, &text)) throw make_syntax_error("an LSN");
+    return parse_lsn(text);
   }
 
   std::string parse_option_value() {

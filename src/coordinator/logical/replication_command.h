@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "coordinator/logical/lsn.h"
-#include "types/lsn_io.h"
 
 namespace tessera {
 

@@ -33,7 +33,8 @@ Task<bool> ReplicationSession::try_run_command(std::string_view text) {
   session_.activity.record_statement(text);
   if (command->kind == ReplicationCommand::Kind::kStartReplication) {
     block_.reject_inside_block("START_REPLICATION");
-    session_.settings.change_setting("statement_timeout", "0", /*is_local=*/true);
+    for (const char* name : {"statement_timeout", "tessera.max_statement_timeout"})
+      session_.settings.change_setting(name, "0", /*is_local=*/true);
   }
   is_streaming_ = command->kind == ReplicationCommand::Kind::kStartReplication;
   const absl::Cleanup end_stream = [this] { is_streaming_ = false; };
@@ -79,8 +80,7 @@ void ReplicationSession::send_result(std::initializer_list<ResultColumn> columns
 Task<> ReplicationSession::identify_system() {
   using enum TypeId;
   const std::string& cluster_name = session_.loop.options.node.cluster_name;
-  co_await migrate_legacy_slots(session_);
-  const Lsn lsn = convert_position_to_lsn(co_await fetch_current_timestamp(session_) + 1);
+  const Lsn lsn = co_await fetch_current_lsn(session_);
   send_result({{"systemid", kText}, {"timeline", kInt4}, {"xlogpos", kText}, {"dbname", kText}},
               {std::to_string(XXH3_64bits(cluster_name.data(), cluster_name.size()) >> 1), "1",
                format_lsn(lsn), session_.catalog.get_database_name()});
@@ -104,22 +104,19 @@ void ReplicationSession::validate_snapshot_action(std::string_view action) {
 }
 
 Task<> ReplicationSession::run_slot_creation(const ReplicationCommand& command) {
-  if (command.plugin_name != "pgoutput") {
-    throw SqlError(SqlState::kFeatureNotSupported, R"(output plugin "{}" is not supported)",
-                   command.plugin_name)
-        .with_hint("Use pgoutput.");
-  }
+  validate_output_plugin(command.plugin_name);
   std::string action = "export";
   for (const auto& [name, value] : command.options) {
     if (name == "snapshot") {
       action = value;
-    } else if (name != "two_phase" || parse_boolean_option(name, value)) {
+    } else if (name != "temporary" && (name != "two_phase" || parse_boolean_option(name, value))) {
       throw SqlError(SqlState::kFeatureNotSupported,
                      R"(replication slot option "{}" is not supported)", name);
     }
   }
   validate_snapshot_action(action);
-  const Timestamp snapshot = co_await create_slot(session_, command.slot_name);
+  const Timestamp snapshot =
+      co_await create_slot(session_, command.slot_name, command.options.contains("temporary"));
   if (action != "nothing") adopt_shared_snapshot(session_, snapshot);
   has_exported_snapshot_ = action == "export";
   const std::string snapshot_id = format_snapshot_id(session_, snapshot);

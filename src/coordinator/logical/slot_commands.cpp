@@ -9,15 +9,6 @@ namespace {
 constexpr size_t kMaxSlotNameSize = 63;
 constexpr Duration kSlotPollInterval = 100ms;
 
-void validate_slot_name(std::string_view name) {
-  if (!name.empty() && name.size() <= kMaxSlotNameSize &&
-      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos)
-    return;
-  throw SqlError(SqlState::kInvalidName, R"(replication slot name "{}" is invalid)", name)
-      .with_hint(
-          fmt::format("Use 1 to {} lower case letters, digits and underscores.", kMaxSlotNameSize));
-}
-
 SqlError make_active_slot_error(const ReplicationSlot& slot) {
   return {SqlState::kObjectInUse, R"(replication slot "{}" is active for PID {})", slot.name,
           slot.owner_id};
@@ -27,7 +18,26 @@ Task<bool> is_used_by_other_session(SessionContext& session, const ReplicationSl
   co_return slot.owner_id != session.process_id&& co_await is_slot_active(session.loop, slot);
 }
 
-// Returns a resolved timestamp above which every replica indexes all commits. After the first wait,
+// A standby loads a rewritten table with its final rows, so a stream would miss the changes that
+// it replays together with the rewrite.
+void reject_decoding_on_standby(const SessionContext& session) {
+  if (session.loop.cluster_view.get_map().is_standby)
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "logical decoding cannot be used while in recovery");
+}
+
+}  // namespace
+
+void validate_slot_name(std::string_view name) {
+  if (!name.empty() && name.size() <= kMaxSlotNameSize &&
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") == std::string_view::npos)
+    return;
+  throw SqlError(SqlState::kInvalidName, R"(replication slot name "{}" is invalid)", name)
+      .with_hint(
+          fmt::format("Use 1 to {} lower case letters, digits and underscores.", kMaxSlotNameSize));
+}
+
+// After the first wait,
 // each primary has its change index. After the second, it has applied the entries that precede the
 // index in its log, which its followers do not index. The third passes their commit timestamps.
 Task<Timestamp> find_consistent_point(SessionContext& session) {
@@ -43,8 +53,6 @@ Task<Timestamp> find_consistent_point(SessionContext& session) {
   co_return point;
 }
 
-}  // namespace
-
 Task<Timestamp> fetch_current_timestamp(SessionContext& session) {
   while (true) {
     const auto transaction = session.loop.transaction_driver->create_transaction();
@@ -53,6 +61,17 @@ Task<Timestamp> fetch_current_timestamp(SessionContext& session) {
     if (const Timestamp snapshot = transaction->get_shareable_snapshot()) co_return snapshot;
     co_await session.transaction.sleep_for(kSlotPollInterval);
   }
+}
+
+Task<Lsn> fetch_current_lsn(SessionContext& session) {
+  co_await migrate_legacy_slots(session);
+  co_return convert_position_to_lsn(co_await fetch_current_timestamp(session) + 1);
+}
+
+void validate_output_plugin(std::string_view name) {
+  if (name == "pgoutput") return;
+  throw SqlError(SqlState::kFeatureNotSupported, R"(output plugin "{}" is not supported)", name)
+      .with_hint("Use pgoutput.");
 }
 
 Task<> require_replication_privilege(SessionContext& session, std::string_view action) {
@@ -72,8 +91,10 @@ Task<> migrate_legacy_slots(SessionContext& session) {
   co_await set_legacy_lsn_limit(session.loop, limit);
 }
 
-Task<Timestamp> create_slot(SessionContext& session, std::string name) {
+Task<Timestamp> create_slot(SessionContext& session, std::string name, bool is_temporary) {
+  reject_decoding_on_standby(session);
   validate_slot_name(name);
+  co_await prune_slots(session.loop);
   co_await migrate_legacy_slots(session);
   ReplicationSlot slot{
       .name = std::move(name),
@@ -81,13 +102,13 @@ Task<Timestamp> create_slot(SessionContext& session, std::string name) {
       .database_oid = session.catalog.get_database_oid(),
       .owner_id = session.process_id,
       .abandonment_version = session.loop.cluster_view.get_map().abandonment_version,
-      .max_lag = session.settings.get_values().max_slot_lag};
+      .max_lag = session.settings.get_values().max_slot_lag,
+      .is_temporary = is_temporary};
   co_await insert_slot(session.loop, slot);
   std::exception_ptr failure;
   try {
     slot.confirmed_lsn = convert_position_to_lsn(co_await find_consistent_point(session) + 1);
-    if (co_await update_slot(session.loop, slot, /*new_owner_id=*/0))
-      co_return slot.get_position() - 1;
+    if (co_await release_slot(session, slot)) co_return slot.get_position() - 1;
     throw SqlError(SqlState::kSerializationFailure,
                    R"(replication slot "{}" was dropped during its creation)", slot.name);
   } catch (const SqlError&) {
@@ -100,6 +121,11 @@ Task<Timestamp> create_slot(SessionContext& session, std::string name) {
 Task<> drop_slot(SessionContext& session, std::string name, bool waits) {
   while (true) {
     const ReplicationSlot slot = co_await fetch_slot(session.loop, name);
+    // The slots of archives and backups belong to no database.
+    if (slot.database_oid == 0) {
+      (co_await session.access.load_rights())
+          .require_superuser("drop the replication slot of an archive or a backup");
+    }
     if (!co_await is_used_by_other_session(session, slot)) {
       if (co_await delete_slot(session.loop, slot)) co_return;
     } else if (!waits) {
@@ -110,12 +136,13 @@ Task<> drop_slot(SessionContext& session, std::string name, bool waits) {
 }
 
 Task<> drop_database_slots(SessionContext& session, uint32_t database_oid) {
-  for (const ReplicationSlot& slot : co_await list_slots(session.loop)) {
+  for (const ReplicationSlot& slot : co_await prune_slots(session.loop)) {
     if (slot.database_oid == database_oid) co_await drop_slot(session, slot.name, /*waits=*/false);
   }
 }
 
 Task<ReplicationSlot> acquire_slot(SessionContext& session, std::string name) {
+  reject_decoding_on_standby(session);
   co_await migrate_legacy_slots(session);
   while (true) {
     ReplicationSlot slot = co_await fetch_slot(session.loop, name);
@@ -133,6 +160,10 @@ Task<ReplicationSlot> acquire_slot(SessionContext& session, std::string name) {
     }
     co_await session.transaction.sleep_for(kSlotPollInterval);
   }
+}
+
+Task<bool> release_slot(SessionContext& session, const ReplicationSlot& slot) {
+  return update_slot(session.loop, slot, slot.is_temporary ? slot.owner_id : 0);
 }
 
 void check_slot_is_valid(const SessionContext& session, const ReplicationSlot& slot) {

@@ -5,6 +5,8 @@
 #include <map>
 
 #include "changes/change_messages.pb.h"
+#include "common/metrics.h"
+#include "coordinator/backup/archive_state.h"
 #include "coordinator/logical/slot_store.h"
 #include "runtime/task_group.h"
 
@@ -12,6 +14,7 @@ namespace tessera {
 namespace {
 
 constexpr Duration kRetentionRequestTimeout = 1s;
+constexpr Duration kMetricsLifetime = 1min;
 // Old versions are kept for about half of this time even without a slot.
 constexpr Duration kMaxLagWithLowDiskSpace = 30s;
 
@@ -76,20 +79,35 @@ Task<> enforce_slot_limits(LoopContext& loop, const ReplicationSlot& slot,
   spdlog::warn(R"(invalidated replication slot "{}": {})", slot.name, reason);
 }
 
-Task<std::vector<ReplicationSlot>> list_valid_slots(LoopContext& loop) {
-  std::vector<ReplicationSlot> slots = co_await list_slots(loop);
-  std::erase_if(slots, std::not_fn(&ReplicationSlot::is_valid));
-  co_return slots;
+void update_slot_metrics(size_t invalid_count, Duration max_lag) {
+  get_gauge("invalid_slots", "Replication slots that have lost changes.")
+      .Set(static_cast<double>(invalid_count));
+  get_gauge("slot_lag_seconds", "The lag of the slowest valid replication slot.")
+      .Set(std::chrono::duration<double>(max_lag).count());
+}
+
+// Returns their number.
+size_t erase_invalid_slots(std::vector<ReplicationSlot>& slots) {
+  return std::erase_if(slots, std::not_fn(&ReplicationSlot::is_valid));
 }
 
 Task<> maintain_slots(LoopContext& loop) {
-  std::vector<ReplicationSlot> slots = co_await list_valid_slots(loop);
-  if (slots.empty()) co_return;
+  co_await update_archive_slots(loop);
+  std::vector<ReplicationSlot> slots = co_await prune_slots(loop);
+  const size_t invalid_count = erase_invalid_slots(slots);
+  if (slots.empty()) co_return update_slot_metrics(invalid_count, {});
   const Timestamp min_position =
       std::ranges::min(slots, {}, &ReplicationSlot::get_position).get_position();
   const WorkerStatus workers = co_await release_changes(loop, min_position);
   // The positions must be newer than the wall times, or a pause of this process would count as lag.
-  slots = co_await list_valid_slots(loop);
+  slots = co_await list_slots(loop);
+  erase_invalid_slots(slots);
+  Duration max_lag{};
+  for (const ReplicationSlot& slot : slots) {
+    if (slot.confirmed_lsn != 0)
+      max_lag = std::max(max_lag, compute_lag(slot.get_position(), workers));
+  }
+  update_slot_metrics(invalid_count, max_lag);
   for (const ReplicationSlot& slot : slots) co_await enforce_slot_limits(loop, slot, workers);
 }
 
@@ -106,8 +124,12 @@ Task<> try_maintain_slots(LoopContext& loop, std::shared_ptr<bool> is_running) {
 
 void register_retention_handler(LoopContext& loop) {
   loop.rpc_node.register_handler<proto::ChangeRetentionNotice>(
-      [&loop, is_running = std::make_shared<bool>()](const proto::ChangeRetentionNotice& /*notice*/,
-                                                     RpcCaller /*caller*/) {
+      [&loop, is_running = std::make_shared<bool>(), timer_id = TimerId()](
+          const proto::ChangeRetentionNotice& /*notice*/, RpcCaller /*caller*/) mutable {
+        // The notices end with the last publication.
+        loop.event_loop.cancel_timer(timer_id);
+        timer_id = loop.event_loop.start_timer(loop.event_loop.get_time() + kMetricsLifetime,
+                                               [] { update_slot_metrics(0, {}); });
         if (loop.cluster_view.has_map() && !std::exchange(*is_running, true))
           loop.event_loop.spawn_task(try_maintain_slots(loop, is_running));
       });

@@ -13,21 +13,25 @@ constexpr size_t kMaxSlotCount = 256;
 struct SlotPlans {
   static std::shared_ptr<const StatementPlan> plan_text(std::string_view text) {
     using enum TypeId;
-    return plan_internal_statement(text, {make_catalog_table(kSlotRelationId, "slots", 1,
-                                                             {{"name", kText},
-                                                              {"id", kInt8},
-                                                              {"owner_id", kInt8},
-                                                              {"database_oid", kInt8},
-                                                              {"confirmed_lsn", kInt8},
-                                                              {"abandonment_version", kInt8},
-                                                              {"max_lag", kInt8},
-                                                              {"invalidation_reason", kText},
-                                                              {"legacy_lsn_limit", kInt8}})});
+    RelationDescriptor table = make_catalog_table(kSlotRelationId, "slots", 1,
+                                                  {{"name", kText},
+                                                   {"id", kInt8},
+                                                   {"owner_id", kInt8},
+                                                   {"database_oid", kInt8},
+                                                   {"confirmed_lsn", kInt8},
+                                                   {"abandonment_version", kInt8},
+                                                   {"max_lag", kInt8},
+                                                   {"invalidation_reason", kText},
+                                                   {"legacy_lsn_limit", kInt8},
+                                                   {"is_temporary", kBool}});
+    // The rows of release 0.4 lack the last two columns, and those of 0.5 to 0.8 the last one.
+    for (ColumnDescriptor& column : std::span(table.columns).last(2)) column.is_not_null = false;
+    return plan_internal_statement(text, {table});
   }
 
   std::shared_ptr<const StatementPlan> select_slots = plan_text("SELECT * FROM slots");
   std::shared_ptr<const StatementPlan> insert_slot = plan_text(
-      "INSERT INTO slots VALUES ($1, $2, $3, $4, 0, $5, $6, '', 0) ON CONFLICT DO NOTHING "
+      "INSERT INTO slots VALUES ($1, $2, $3, $4, $5, $6, $7, '', 0, $8) ON CONFLICT DO NOTHING "
       "RETURNING id");
   std::shared_ptr<const StatementPlan> update_slot = plan_text(
       "UPDATE slots SET owner_id = $4, confirmed_lsn = greatest(confirmed_lsn, $5) "
@@ -35,7 +39,8 @@ struct SlotPlans {
   std::shared_ptr<const StatementPlan> delete_slot =
       plan_text("DELETE FROM slots WHERE name = $1 AND id = $2 AND owner_id = $3 RETURNING id");
   std::shared_ptr<const StatementPlan> invalidate_slot = plan_text(
-      "UPDATE slots SET invalidation_reason = $3, owner_id = 0 WHERE name = $1 AND id = $2");
+      "UPDATE slots SET invalidation_reason = $3, owner_id = CASE WHEN is_temporary THEN owner_id "
+      "ELSE 0 END WHERE name = $1 AND id = $2");
   std::shared_ptr<const StatementPlan> set_legacy_lsn_limit =
       plan_text("UPDATE slots SET legacy_lsn_limit = $1 WHERE legacy_lsn_limit IS NULL");
 };
@@ -65,14 +70,10 @@ Task<std::vector<ReplicationSlot>> select_slots(SessionContext& session) {
                      .invalidation_reason = std::string(row[7].get_string()),
                      .legacy_lsn_limit = row[8].is_null()
                                              ? std::nullopt
-                                             : std::optional<Timestamp>(row[8].get_integer())});
+                                             : std::optional<Timestamp>(row[8].get_integer()),
+                     .is_temporary = row[9].is_true()});
   }
   co_return slots;
-}
-
-Task<> run_slot_transaction(LoopContext& loop, std::function<Task<>(SessionContext&)> work) {
-  if (const auto error = co_await try_in_new_session(loop, /*database_oid=*/0, std::move(work)))
-    throw SqlError(*error);
 }
 
 // Returns the version that the change index must have.
@@ -119,7 +120,7 @@ Task<> load_slots(SessionContext& session, std::vector<ReplicationSlot>& slots) 
 Task<bool> change_slot_set(LoopContext& loop, std::shared_ptr<const StatementPlan> plan,
                            Row parameters) {
   bool has_row = false;
-  co_await run_slot_transaction(loop, [&](SessionContext& session) {
+  co_await run_in_new_session(loop, [&](SessionContext& session) {
     return run_slot_set_plan(session, plan, parameters, has_row);
   });
   co_return has_row;
@@ -129,21 +130,22 @@ Task<bool> change_slot_set(LoopContext& loop, std::shared_ptr<const StatementPla
 
 Task<std::vector<ReplicationSlot>> list_slots(LoopContext& loop) {
   std::vector<ReplicationSlot> slots;
-  co_await run_slot_transaction(
-      loop, [&](SessionContext& session) { return load_slots(session, slots); });
+  co_await run_in_new_session(loop,
+                              [&](SessionContext& session) { return load_slots(session, slots); });
   co_return slots;
 }
 
 Task<ReplicationSlot> fetch_slot(LoopContext& loop, std::string name) {
-  for (ReplicationSlot& slot : co_await list_slots(loop)) {
+  for (ReplicationSlot& slot : co_await prune_slots(loop)) {
     if (slot.name == name) co_return std::move(slot);
   }
   throw SqlError(SqlState::kUndefinedObject, R"(replication slot "{}" does not exist)", name);
 }
 
 Task<> insert_slot(LoopContext& loop, ReplicationSlot slot) {
-  Row parameters = make_slot_parameters(slot, slot.owner_id, slot.database_oid,
+  Row parameters = make_slot_parameters(slot, slot.owner_id, slot.database_oid, slot.confirmed_lsn,
                                         slot.abandonment_version, slot.max_lag.count());
+  parameters.push_back(Value::from_bool(slot.is_temporary));
   if (!co_await change_slot_set(loop, get_slot_plans().insert_slot, std::move(parameters)))
     throw SqlError(SqlState::kDuplicateObject, R"(replication slot "{}" already exists)",
                    slot.name);
@@ -151,7 +153,7 @@ Task<> insert_slot(LoopContext& loop, ReplicationSlot slot) {
 
 Task<bool> update_slot(LoopContext& loop, ReplicationSlot slot, int32_t new_owner_id) {
   bool has_row = false;
-  co_await run_slot_transaction(loop, [&](SessionContext& session) {
+  co_await run_in_new_session(loop, [&](SessionContext& session) {
     return run_slot_plan(
         session, get_slot_plans().update_slot,
         make_slot_parameters(slot, slot.owner_id, new_owner_id, slot.confirmed_lsn), has_row);
@@ -172,7 +174,7 @@ Task<> invalidate_slot(LoopContext& loop, ReplicationSlot slot, std::string reas
 
 Task<> set_legacy_lsn_limit(LoopContext& loop, Timestamp limit) {
   bool has_row = false;
-  co_await run_slot_transaction(loop, [&](SessionContext& session) {
+  co_await run_in_new_session(loop, [&](SessionContext& session) {
     return run_slot_plan(session, get_slot_plans().set_legacy_lsn_limit,
                          {Value::from_integer(static_cast<int64_t>(limit))}, has_row);
   });
@@ -180,6 +182,18 @@ Task<> set_legacy_lsn_limit(LoopContext& loop, Timestamp limit) {
 
 Task<bool> is_slot_active(LoopContext& loop, const ReplicationSlot& slot) {
   co_return slot.owner_id != 0 && co_await has_session(loop, slot.owner_id);
+}
+
+Task<std::vector<ReplicationSlot>> prune_slots(LoopContext& loop) {
+  std::vector<ReplicationSlot> slots;
+  for (ReplicationSlot& slot : co_await list_slots(loop)) {
+    if (slot.is_temporary && co_await has_session_ended(loop, slot.owner_id)) {
+      co_await delete_slot(loop, slot);
+    } else {
+      slots.push_back(std::move(slot));
+    }
+  }
+  co_return slots;
 }
 
 std::string find_invalidation_reason(const ReplicationSlot& slot, const ClusterMap& map) {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/logical/replication_command.h"
+#include "coordinator/logical/lsn.h"
 #include "coordinator/state/session_context.h"
 
 // Replication slots are the rows of a built-in table on shard 0. The shards have their change
@@ -32,6 +32,8 @@ struct ReplicationSlot {
   // The commits below it have the LSNs of release 0.4. Empty for a slot of that release until
   // set_legacy_lsn_limit, and 0 for a newer slot.
   std::optional<Timestamp> legacy_lsn_limit = 0;
+  // It keeps its owner, and ends with that session.
+  bool is_temporary = false;
 };
 
 Task<std::vector<ReplicationSlot>> list_slots(LoopContext& loop);
@@ -49,6 +51,8 @@ Task<> set_legacy_lsn_limit(LoopContext& loop, Timestamp limit);
 
 // Whether a coordinator that answers has the session `slot.owner_id`.
 Task<bool> is_slot_active(LoopContext& loop, const ReplicationSlot& slot);
+// Deletes the temporary slots whose session has ended, and returns the other slots.
+Task<std::vector<ReplicationSlot>> prune_slots(LoopContext& loop);
 // Returns why the stream of `slot` cannot continue, or an empty string.
 std::string find_invalidation_reason(const ReplicationSlot& slot, const ClusterMap& map);
 

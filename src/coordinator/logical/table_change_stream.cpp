@@ -1,6 +1,7 @@
 #include "coordinator/logical/table_change_stream.h"
 
 #include "changes/resolved_timestamp.h"
+#include "runtime/task_group.h"
 #include "storage/change_index.h"
 #include "types/row_codec.h"
 
@@ -65,45 +66,58 @@ bool TableChangeStream::changes_catalog(const proto::RowChange& change) const {
 
 Task<> TableChangeStream::deliver_changes() {
   ResolvedTimestampTracker& resolved = *session_.loop.resolved_timestamp;
+  // A stream that is behind would otherwise stop at each resolved timestamp that it has waited for.
+  resolved.continue_polling();
   // The selection holds up to the next change of the catalog, which ends the batch.
   const std::vector<ShardId> shard_ids = list_shards(selection_);
   if (resolved.get_timestamp(shard_ids) < position_) co_await resolved.wait_for_advance();
-  const Timestamp last_timestamp = resolved.get_timestamp(shard_ids);
-  resolved_timestamp_ = std::max(resolved_timestamp_, last_timestamp);
-  if (last_timestamp < position_) co_return;
+  const Timestamp last = resolved.get_timestamp(shard_ids);
+  resolved_timestamp_ = std::max(resolved_timestamp_, last);
+  if (last < position_) co_return;
   if (!catalog_) co_return co_await load_catalog();
-  auto [changes, end_timestamp, charge] = co_await reader_.read_batch(
-      position_, last_timestamp, add_catalog_relations(make_change_filter(selection_)), shard_ids);
+  const proto::ChangeFilter filter = add_catalog_relations(make_change_filter(selection_));
+  if (!next_batch_) next_batch_ = co_await reader_.read_batch(position_, last, filter, shard_ids);
+  auto [changes, end_timestamp, charge] = *std::exchange(next_batch_, std::nullopt);
   const auto catalog_change =
       std::ranges::find_if(changes, std::bind_front(&TableChangeStream::changes_catalog, this));
   const bool needs_separate_read = catalog_change != changes.end() || end_timestamp == position_;
   if (catalog_change != changes.end()) end_timestamp = catalog_change->commit_timestamp();
   const auto end =
       std::ranges::lower_bound(changes, end_timestamp, {}, &proto::RowChange::commit_timestamp);
-  co_await write_changes(selection_, {changes.begin(), end});
+  TaskGroup tasks(session_.loop.event_loop);
+  if (!needs_separate_read && end_timestamp <= last)
+    tasks.start_task(reader_.try_read_batch(end_timestamp, last, filter, shard_ids), next_batch_);
+  tasks.start_task(write_changes(selection_, {changes.begin(), end}));
+  co_await tasks.wait_for_tasks();
   consumer_.end_transaction();
   position_ = end_timestamp;
   if (needs_separate_read) co_await deliver_transaction();
 }
 
 Task<> TableChangeStream::write_changes(const Selection& selection,
-                                        std::span<const proto::RowChange> changes) {
+                                        std::span<const proto::RowChange> changes,
+                                        const TransactionSegmenter* segmenter,
+                                        size_t segment_index) {
   for (size_t index = 0; index < changes.size(); ++index) {
     const proto::RowChange& change = changes[index];
     if (change.commit_timestamp() > position_) {
       consumer_.end_transaction();
       position_ = change.commit_timestamp();
     }
-    if (change.relation_id() >= kFirstUserRelationId)
-      co_await write_change(selection.at(change.relation_id()), change);
+    if (change.relation_id() >= kFirstUserRelationId) {
+      const SelectedTable& table = selection.at(change.relation_id());
+      const StreamTargetPtr& target = table.published->find_row_target(change.row_key());
+      if (target && (segmenter == nullptr || !segmenter->is_replaced(*target, segment_index)))
+        co_await write_change(table, *target, change);
+    }
     if ((index + 1) % kChangeCountPerFlush == 0) co_await consumer_.flush_changes();
   }
 }
 
-Task<> TableChangeStream::write_change(const SelectedTable& table, const proto::RowChange& change) {
-  if (table.interest.error) throw SqlError(*table.interest.error);
+Task<> TableChangeStream::write_change(const SelectedTable& table, const StreamTarget& target,
+                                       const proto::RowChange& change) {
   if (table.unique_columns.empty() || !change.has_old_row() || !change.has_new_row())
-    co_return co_await consumer_.write_change(table.descriptor, change);
+    co_return co_await consumer_.write_change(table, target, change);
   // Workers do not know the columns, so they have split every update of the table.
   const Row old_row = decode_stored_row(*table.descriptor, change.old_row());
   const Row new_row = decode_stored_row(*table.descriptor, change.new_row());
@@ -113,11 +127,12 @@ Task<> TableChangeStream::write_change(const SelectedTable& table, const proto::
   if (change.kind() == proto::RowChange::DELETION) {
     if (!is_split) co_return;
     part.clear_new_row();
+  } else if (is_split) {
+    part.clear_old_row();
   } else {
-    if (!is_split) part.set_kind(proto::RowChange::UPDATE);
-    if (is_split || !table.interest.needs_old_rows) part.clear_old_row();
+    part.set_kind(proto::RowChange::UPDATE);
   }
-  co_await consumer_.write_change(table.descriptor, part);
+  co_await consumer_.write_change(table, target, part);
 }
 
 Task<> TableChangeStream::collect_catalog_changes(std::span<const proto::RowChange> changes,
@@ -154,25 +169,27 @@ Task<std::vector<DefinitionChange>> TableChangeStream::read_definition_changes()
   co_return changes;
 }
 
-Task<> TableChangeStream::deliver_segment(const TransactionSegment& segment) {
-  std::vector<DescriptorPtr> truncated_tables;
-  for (const auto& [id, table] : segment.truncated_tables) {
-    if (table.interest.error) throw SqlError(*table.interest.error);
-    truncated_tables.push_back(table.descriptor);
-  }
-  if (!truncated_tables.empty()) consumer_.write_truncation(position_, truncated_tables);
+Task<> TableChangeStream::deliver_segment(const TransactionSegmenter& segmenter,
+                                          size_t segment_index) {
+  const TransactionSegment& segment = segmenter.get_segments()[segment_index];
+  std::vector<StreamTargetPtr> targets;
+  for (const auto& [oid, target] : segment.truncated_targets) targets.push_back(target);
+  if (!targets.empty()) consumer_.write_truncation(position_, targets);
   // A load writes its rows below the commit timestamp, so they are found by a scan.
   for (const auto& [id, table] : segment.loaded_tables) {
     co_await reader_.read_relation(
         position_, id,
         list_relation_shards(*table.descriptor, session_.loop.cluster_view.get_shard_count()),
-        [&](auto changes) { return write_changes(segment.loaded_tables, changes); });
+        [&](auto changes) {
+          return write_changes(segment.loaded_tables, changes, &segmenter, segment_index);
+        });
   }
   if (segment.written_tables.empty()) co_return;
   const proto::ChangeFilter filter = make_change_filter(segment.written_tables);
   co_await reader_.read_transaction(
-      position_, filter, list_shards(segment.written_tables),
-      [&](auto changes) { return write_changes(segment.written_tables, changes); });
+      position_, filter, list_shards(segment.written_tables), [&](auto changes) {
+        return write_changes(segment.written_tables, changes, &segmenter, segment_index);
+      });
   co_await consumer_.flush_changes();
 }
 
@@ -182,8 +199,8 @@ Task<> TableChangeStream::deliver_transaction() {
     segmenter.add_change(change);
     co_await consumer_.flush_changes();
   }
-  for (const TransactionSegment& segment : segmenter.get_segments())
-    co_await deliver_segment(segment);
+  for (size_t index = 0; index < segmenter.get_segments().size(); ++index)
+    co_await deliver_segment(segmenter, index);
   consumer_.end_transaction();
   ++position_;
 }

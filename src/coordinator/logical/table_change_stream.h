@@ -9,9 +9,10 @@ namespace tessera {
 // Receives whole transactions in the order of their commit timestamps.
 class TableChangeConsumer : public TableSelector {
  public:
-  virtual Task<> write_change(const DescriptorPtr& table, const proto::RowChange& change) = 0;
+  virtual Task<> write_change(const SelectedTable& table, const StreamTarget& target,
+                              const proto::RowChange& change) = 0;
   virtual void write_truncation(Timestamp commit_timestamp,
-                                std::span<const DescriptorPtr> tables) = 0;
+                                std::span<const StreamTargetPtr> targets) = 0;
   // Can also follow a transaction without any of those two calls.
   virtual void end_transaction() = 0;
   // Called frequently, also within a transaction. It applies backpressure, and can throw.
@@ -50,9 +51,12 @@ class TableChangeStream {
                                  CatalogChanges& result) const;
   // Returns those of the transaction at `position_`, in their order.
   Task<std::vector<DefinitionChange>> read_definition_changes();
-  Task<> deliver_segment(const TransactionSegment& segment);
-  Task<> write_changes(const Selection& selection, std::span<const proto::RowChange> changes);
-  Task<> write_change(const SelectedTable& table, const proto::RowChange& change);
+  Task<> deliver_segment(const TransactionSegmenter& segmenter, size_t segment_index);
+  // `segmenter`, which can be null, has the changes in its segment `segment_index`.
+  Task<> write_changes(const Selection& selection, std::span<const proto::RowChange> changes,
+                       const TransactionSegmenter* segmenter = nullptr, size_t segment_index = 0);
+  Task<> write_change(const SelectedTable& table, const StreamTarget& target,
+                      const proto::RowChange& change);
 
   SessionContext& session_;
   TableChangeConsumer& consumer_;
@@ -62,6 +66,9 @@ class TableChangeStream {
   // These two are as of `position_` - 1.
   std::optional<StreamCatalog> catalog_;
   Selection selection_;
+  // Starts at `position_`. It has been read during the delivery of a batch without a change of the
+  // catalog.
+  std::optional<ChangeReader::Batch> next_batch_;
 };
 
 }  // namespace tessera

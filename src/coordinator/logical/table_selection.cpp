@@ -40,9 +40,9 @@ std::vector<uint32_t> list_unique_columns(const RelationDescriptor& table) {
 std::optional<SelectedTable> select_table(const TableSelector& selector,
                                           const DescriptorPtr& table) {
   if (!table || table->kind != RelationKind::kTable) return std::nullopt;
-  std::optional<TableSelector::Interest> interest = selector.get_interest(*table);
-  if (!interest) return std::nullopt;
-  return SelectedTable{table, std::move(*interest), list_unique_columns(*table)};
+  std::shared_ptr<PublishedTable> published = selector.find_published_table(table);
+  if (!published) return std::nullopt;
+  return SelectedTable{table, std::move(published), list_unique_columns(*table)};
 }
 
 proto::ChangeFilter make_change_filter(const Selection& selection) {
@@ -50,7 +50,8 @@ proto::ChangeFilter make_change_filter(const Selection& selection) {
   for (const auto& [id, table] : selection) {
     auto& relation = *filter.add_relations();
     relation.set_id(id);
-    relation.set_needs_old_rows(table.interest.needs_old_rows);
+    relation.set_needs_old_rows(table.published->needs_old_rows());
+    relation.set_needs_row_keys(static_cast<bool>(table.descriptor->partitioning));
     relation.set_splits_updates(!table.unique_columns.empty());
     relation.set_first_definition_count(table.first_definition_count);
     if (table.end_definition_count) relation.set_end_definition_count(*table.end_definition_count);

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "changes/change_messages.pb.h"
-#include "common/sql_error.h"
+#include "coordinator/logical/published_table.h"
 #include "coordinator/schema/catalog/definition_log.h"
 
 namespace tessera {
@@ -15,24 +15,17 @@ using StreamCatalog = std::map<uint32_t, DescriptorPtr>;
 // Decides which tables a stream has.
 class TableSelector {
  public:
-  struct Interest {
-    // For updates. A deletion always has its old row.
-    bool needs_old_rows = false;
-    // If it is set, a change of the table ends the stream with this error.
-    std::optional<SqlError> error{};
-  };
-
   virtual ~TableSelector() = default;
-  // Precedes the first call of get_interest, and follows each change of a publication.
+  // Precedes the first call of find_published_table, and follows each change of a publication.
   virtual void set_publications(const StreamCatalog& catalog) = 0;
-  // Returns nothing to omit the table.
-  [[nodiscard]] virtual std::optional<Interest> get_interest(
-      const RelationDescriptor& table) const = 0;
+  // Returns null to omit the table.
+  [[nodiscard]] virtual std::shared_ptr<PublishedTable> find_published_table(
+      const DescriptorPtr& table) const = 0;
 };
 
 struct SelectedTable {
   DescriptorPtr descriptor;
-  TableSelector::Interest interest;
+  std::shared_ptr<PublishedTable> published;
   // An update of one of these becomes a deletion and an insertion. No order of the updates could
   // pass two rows' values to each other without a duplicate.
   std::vector<uint32_t> unique_columns{};

@@ -8,6 +8,31 @@ DescriptorPtr find_catalog_entry(const StreamCatalog& catalog, uint32_t oid) {
   return found != catalog.end() ? found->second : nullptr;
 }
 
+// Subscribers know a table or a partition by its name.
+bool has_same_names(const RelationDescriptor& left, const RelationDescriptor& right) {
+  const auto get_name = [](const Partition& partition) {
+    return std::tie(partition.oid, partition.properties.schema, partition.properties.name);
+  };
+  return left.get_qualified_name() == right.get_qualified_name() &&
+         std::ranges::equal(left.partitioning.get_tree().partitions,
+                            right.partitioning.get_tree().partitions, {}, get_name, get_name);
+}
+
+// Returns the OIDs of `table` and its partitions that have been truncated since `old_table`.
+std::vector<uint32_t> list_truncated_oids(const RelationDescriptor& old_table,
+                                          const RelationDescriptor& table) {
+  const bool is_total = old_table.id != table.id && old_table.id != table.origin.predecessor_id;
+  std::vector<uint32_t> oids;
+  if (is_total && !table.partitioning) oids.push_back(table.oid);
+  for (const Partition& partition : table.partitioning.get_tree().partitions) {
+    const Partition* old_partition = old_table.partitioning.find_partition(partition.oid);
+    if (is_total ||
+        (old_partition != nullptr && old_partition->storage_number != partition.storage_number))
+      oids.push_back(partition.oid);
+  }
+  return oids;
+}
+
 // Returns `publication` with the tables and actions of `other` added.
 DescriptorPtr merge_publications(RelationDescriptor publication, const RelationDescriptor& other) {
   auto& definition = std::get<PublicationDefinition>(publication.definition);
@@ -39,8 +64,10 @@ void TransactionSegmenter::change_publication(uint32_t number) {
     std::optional<SelectedTable> table = select_table(selector_, entry);
     const auto previous = selection_.find(entry->id);
     if (table && previous != selection_.end() &&
-        table->interest.error.has_value() == previous->second.interest.error.has_value())
+        table->published->has_same_targets(*previous->second.published))
       continue;
+    // The partitions' earlier changes can have other targets than their later truncations.
+    if (entry->partitioning) truncation_index_.reset();
     end_selection(entry->id, number);
     if (table) start_selection(std::move(*table), number);
   }
@@ -51,18 +78,20 @@ void TransactionSegmenter::change_table(const DescriptorPtr& old_table,
   const DescriptorPtr& table = change.entry;
   const bool is_inferred = change.number == 0;
   const bool keeps_relation = old_table && table && old_table->id == table->id;
-  // Subscribers know a table by its name, so no truncation can precede a change of names.
-  if (!is_inferred &&
-      (!old_table || !table || old_table->get_qualified_name() != table->get_qualified_name()))
+  // No truncation can precede a change of names.
+  if (!is_inferred && (!old_table || !table || !has_same_names(*old_table, *table)))
     truncation_index_.reset();
   if (old_table)
     end_selection(old_table->id, keeps_relation ? std::optional(change.number) : std::nullopt);
   std::optional<SelectedTable> selected = select_table(selector_, table);
   if (!selected) return;
+  if (old_table) {
+    for (const uint32_t oid : list_truncated_oids(*old_table, *table))
+      add_truncation(*selected, oid);
+  }
   if (!keeps_relation) {
     const bool is_successor = old_table && old_table->id == table->origin.predecessor_id;
     const bool is_truncation = old_table && !is_successor;
-    if (is_truncation) add_truncation(*selected);
     // An inferred truncation can also stand for several rewrites.
     if (is_truncation ? is_inferred : !(is_successor && table->origin.is_rewrite))
       segments_.back().loaded_tables.emplace(table->id, *selected);
@@ -72,37 +101,33 @@ void TransactionSegmenter::change_table(const DescriptorPtr& old_table,
 
 void TransactionSegmenter::start_selection(SelectedTable table, uint32_t first_count) {
   const RelationId id = table.descriptor->id;
-  segment_indexes_[table.descriptor->oid].push_back(segments_.size() - 1);
+  segment_indexes_[id] = segments_.size() - 1;
   selection_.emplace(id, table);
   table.first_definition_count = first_count;
   segments_.back().written_tables.emplace(id, std::move(table));
 }
 
 void TransactionSegmenter::end_selection(RelationId id, std::optional<uint32_t> end_count) {
-  const auto selected = selection_.extract(id);
-  if (!selected) return;
-  const std::vector<size_t>& indexes = segment_indexes_[selected.mapped().descriptor->oid];
-  segments_[indexes.empty() ? 0 : indexes.back()].written_tables.at(id).end_definition_count =
-      end_count;
+  if (selection_.erase(id) > 0)
+    segments_[segment_indexes_[id]].written_tables.at(id).end_definition_count = end_count;
 }
 
 // A subscriber can truncate a referenced table only together with the referencing ones. So the
-// truncations share a message, and replace their tables' earlier changes.
-void TransactionSegmenter::add_truncation(const SelectedTable& table) {
-  const RelationDescriptor& descriptor = *table.descriptor;
-  const auto is_replaced = [&](const Selection::value_type& other) {
-    return other.second.descriptor->oid == descriptor.oid &&
-           other.second.descriptor->get_qualified_name() == descriptor.get_qualified_name();
-  };
-  std::erase_if(segments_.front().written_tables, is_replaced);
-  for (const size_t index : std::exchange(segment_indexes_[descriptor.oid], {})) {
-    std::erase_if(segments_[index].loaded_tables, is_replaced);
-    std::erase_if(segments_[index].written_tables, is_replaced);
-  }
+// truncations share a message, and replace their targets' earlier changes.
+void TransactionSegmenter::add_truncation(const SelectedTable& table, uint32_t oid) {
+  const StreamTargetPtr& target = table.published->find_target(oid);
+  // As in PostgreSQL, the truncation of a part of a target is not sent.
+  if (!target || target->table->oid != oid) return;
+  last_truncation_indexes_[{oid, target->table->get_qualified_name()}] = segments_.size() - 1;
   if (!truncation_index_) truncation_index_ = segments_.size() - 1;
-  Selection& truncated_tables = segments_[*truncation_index_].truncated_tables;
-  std::erase_if(truncated_tables, is_replaced);
-  truncated_tables.emplace(descriptor.id, table);
+  segments_[*truncation_index_].truncated_targets[oid] = target;
+}
+
+bool TransactionSegmenter::is_replaced(const StreamTarget& target, size_t segment_index) const {
+  if (last_truncation_indexes_.empty()) return false;
+  const auto found =
+      last_truncation_indexes_.find({target.table->oid, target.table->get_qualified_name()});
+  return found != last_truncation_indexes_.end() && found->second > segment_index;
 }
 
 // The order of writes and publication changes is unknown, so a write is sent if its table is

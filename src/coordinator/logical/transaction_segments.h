@@ -9,7 +9,8 @@ namespace tessera {
 // The changes of the tables that get a definition, or become published, at one point of a
 // transaction, up to each table's next such point. The members are in the order of their delivery.
 struct TransactionSegment {
-  Selection truncated_tables{};
+  // By OID.
+  std::map<uint32_t, StreamTargetPtr> truncated_targets{};
   // New relations, whose first rows can come from a load.
   Selection loaded_tables{};
   Selection written_tables{};
@@ -29,20 +30,25 @@ class TransactionSegmenter {
   // Call it in the order of the changes' numbers.
   void add_change(const DefinitionChange& change);
   [[nodiscard]] const std::vector<TransactionSegment>& get_segments() const { return segments_; }
+  // Whether a later truncation replaces the changes of `target` in the segment `segment_index`.
+  [[nodiscard]] bool is_replaced(const StreamTarget& target, size_t segment_index) const;
 
  private:
   void change_publication(uint32_t number);
   void change_table(const DescriptorPtr& old_table, const DefinitionChange& change);
   void start_selection(SelectedTable table, uint32_t first_count);
   void end_selection(RelationId id, std::optional<uint32_t> end_count);
-  void add_truncation(const SelectedTable& table);
+  // `oid` is `table` or one of its partitions.
+  void add_truncation(const SelectedTable& table, uint32_t oid);
 
   StreamCatalog& catalog_;
   Selection& selection_;
   TableSelector& selector_;
   std::vector<TransactionSegment> segments_;
-  // By table OID, the segments after the first one that have selected it.
-  std::map<uint32_t, std::vector<size_t>> segment_indexes_;
+  // The last segment that has selected each relation, unless that is the first one.
+  std::map<RelationId, size_t> segment_indexes_;
+  // By the OID and the qualified name of a target, the segment that begins at its last truncation.
+  std::map<std::pair<uint32_t, QualifiedName>, size_t> last_truncation_indexes_;
   // The segment to which further truncations are added.
   std::optional<size_t> truncation_index_;
 };

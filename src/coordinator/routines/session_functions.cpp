@@ -4,7 +4,11 @@
 
 #include <algorithm>
 
+#include "coordinator/backup/backup_records.h"
+#include "coordinator/backup/backup_service.h"
+#include "coordinator/backup/standby_state.h"
 #include "coordinator/commands/ddl/distribution.h"
+#include "coordinator/commands/ddl/search_configurations.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/indexes/index_storage.h"
 #include "coordinator/commands/replica_check.h"
@@ -12,6 +16,7 @@
 #include "coordinator/introspection/monitoring/lock_views.h"
 #include "coordinator/introspection/monitoring/statistics_views.h"
 #include "coordinator/introspection/system_catalogs/catalog_functions.h"
+#include "coordinator/routines/admin_requests.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
 #include "coordinator/routines/status_lookup.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -19,11 +24,12 @@
 #include "coordinator/session/portal_names.h"
 #include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
-#include "metadata/admin_client.h"
+#include "coordinator/state/stored_settings.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/functions/casts.h"
 #include "types/distribution.h"
 #include "types/oid_alias.h"
+#include "types/time_zone.h"
 
 namespace tessera {
 namespace {
@@ -94,8 +100,25 @@ void reject_statement_with_tables(const SessionContext& session, std::string_vie
                  "{}() in a statement that uses a table is not supported", function_name);
 }
 
+// Citus's argument, with 0 for its default. It affects no result, so another count is only
+// reported.
+void check_shard_count(SessionContext& session, int64_t shard_count) {
+  constexpr int64_t kMaxCitusShardCount = 64000;
+  if (shard_count < 0 || shard_count > kMaxCitusShardCount) {
+    throw SqlError(SqlState::kInvalidParameterValue, "shard_count {} is not between 1 and {}",
+                   shard_count, kMaxCitusShardCount);
+  }
+  const int64_t actual_count = session.loop.cluster_view.get_shard_count();
+  if (shard_count == 0 || shard_count == actual_count) return;
+  session.send_notice(NoticeSeverity::kNotice,
+                      {SqlState::kSuccessfulCompletion,
+                       "the table gets the cluster's {} shards instead of shard_count {}",
+                       actual_count, shard_count});
+}
+
 Task<Value> create_distributed_table(Call call) {
   reject_statement_with_tables(call.session, call.function.name);
+  check_shard_count(call.session, call.arguments[3].get_integer());
   DescriptorPtr colocated_table;
   if (call.get_text(2) != "default" && call.get_text(2) != "none") {
     colocated_table = co_await resolve_table(call.session, call.get_text(2));
@@ -106,6 +129,12 @@ Task<Value> create_distributed_table(Call call) {
   co_await distribute_table(call.session, name, std::string(call.get_text(1)), colocated_table,
                             call.function.name.ends_with("_concurrently"));
   co_return make_void();
+}
+
+Task<Value> get_search_mapping(Call call) {
+  const SearchMapping mapping =
+      co_await resolve_search_configuration(call.session, parse_table_name(call.get_text(0)));
+  co_return Value::from_integer(mapping.get_code());
 }
 
 Task<Value> call_undistribute_table(Call call) {
@@ -135,6 +164,31 @@ Task<Value> run_table_check(Call call) {
   if (!table || table->kind != RelationKind::kTable) throw make_undefined_table_error(name);
   (co_await call.session.access.load_rights()).require_ownership(*table);
   co_return Value::from_integer(co_await kCheckTable(call.session, table));
+}
+
+Task<Value> run_backup_request(Call call) {
+  reject_statement_with_tables(call.session, call.function.name);
+  (co_await call.session.access.load_rights()).require_superuser("back up or restore a cluster");
+  const proto::BackupResponse response = co_await handle_backup_request(
+      call.session, parse_backup_message<proto::BackupRequest>(call.get_text(0)));
+  co_return Value::from_string(response.SerializeAsString());
+}
+
+Task<Value> is_in_recovery(Call call) {
+  co_return Value::from_bool(call.session.loop.cluster_view.get_map().is_standby);
+}
+
+Task<Value> fetch_replay_timestamp(Call call) {
+  const std::optional<proto::StandbyState> state = co_await read_standby_state(call.session.loop);
+  if (!state) co_return Value();
+  co_return Value::from_integer(
+      convert_unix_nanoseconds_to_timestamp(static_cast<int64_t>(state->position().wall_time())));
+}
+
+Task<Value> run_promotion(Call call) {
+  (co_await call.session.access.load_rights()).require_superuser("promote a standby");
+  co_await promote_standby(call.session);
+  co_return Value::from_bool(true);
 }
 
 Task<Value> run_catalog_check(Call call) {
@@ -209,29 +263,21 @@ Task<Value> sleep_for_seconds(Call call) {
 // of moves. Cancellation of the statement ends only the wait.
 template <proto::AdminRequest::Kind kKind>
 Task<Value> run_admin_function(Call call) {
-  constexpr Duration kMapPollInterval = 5ms;
   (co_await call.session.access.load_rights()).require_superuser("call " + call.function.name);
   proto::AdminRequest request;
   request.set_kind(kKind);
   for (size_t index = 0; index < call.arguments.size(); ++index) {
     if (call.function.argument_types[index] == TypeId::kText) {
       request.set_node_name(std::string(call.get_text(index)));
+    } else if (kKind == proto::AdminRequest::SET_REPLICA_COUNT) {
+      request.set_replica_count(call.arguments[index].get_integer());
     } else if (kKind == proto::AdminRequest::SKIP_TRANSACTION_IDS) {
       request.set_transaction_id(call.arguments[index].get_integer());
     } else {
       request.set_shard_id(call.arguments[index].get_integer());
     }
   }
-  LoopContext& loop = call.session.loop;
-  SessionTransaction& transaction = call.session.transaction;
-  const proto::AdminResponse response = co_await run_admin_request(
-      loop.rpc_node, request,
-      {.controller_addresses = loop.options.node.controller_addresses,
-       .sleep_for = std::bind_front(&SessionTransaction::sleep_for, &transaction)});
-  // The session's next statement sees the result in tessera_shards and tessera_nodes.
-  while (loop.cluster_view.get_map().version < response.map_version()) {
-    co_await transaction.sleep_for(kMapPollInterval);
-  }
+  const proto::AdminResponse response = co_await run_session_admin_request(call.session, request);
   co_return kKind == proto::AdminRequest::REBALANCE
       ? Value::from_integer(response.operation().move_count())
       : make_void();
@@ -258,6 +304,13 @@ Task<Value> change_setting(Call call) {
     call.session.settings.change_setting(name, value, call.arguments[2].is_true());
   }
   co_return Value::from_string(call.session.settings.get_setting(call.get_text(0)));
+}
+
+Task<Value> set_similarity_limit(Call call) {
+  call.session.settings.change_setting("pg_trgm.similarity_threshold",
+                                       format_value(call.arguments[0], TypeId::kFloat4),
+                                       /*is_local=*/false);
+  co_return call.arguments[0];
 }
 
 Task<Value> call_nextval(Call call) {
@@ -331,6 +384,22 @@ Task<Value> release_advisory_locks(Call call) {
   co_return make_void();
 }
 
+Task<Value> add_notification(Call call) {
+  call.session.notifications.add_notification(call.arguments[0].is_null() ? "" : call.get_text(0),
+                                              call.arguments[1].is_null() ? "" : call.get_text(1));
+  co_return make_void();
+}
+
+// Returns the host or the port, by the result type.
+template <const SocketAddress SessionContext::* kAddress>
+Task<Value> get_connection_address(Call call) {
+  const auto& [host, port] = call.session.*kAddress;
+  if (host.empty()) co_return Value();
+  if (call.function.result_type == TypeId::kInt4) co_return Value::from_integer(port);
+  // A link-local address ends with its interface.
+  co_return parse_text_value(host.substr(0, host.find('%')), TypeId::kInet, {});
+}
+
 Task<Value> get_trigger_depth(Call call) {
   co_return Value::from_integer(call.session.statement->trigger_depth);
 }
@@ -356,6 +425,11 @@ Task<Value> signal_backend(Call call) {
 Task<Value> list_blocking_process_ids(Call call) {
   return find_blocking_process_ids(call.session,
                                    static_cast<int32_t>(call.arguments[0].get_integer()));
+}
+
+Task<Value> reload_configuration(Call call) {
+  co_await reload_system_settings(call.session);
+  co_return Value::from_bool(true);
 }
 
 Task<Value> reset_statistics(Call call) {
@@ -406,6 +480,7 @@ Task<Value> call_catalog_function(Call call) {
 
 StateAccess get_builtin_state_access(std::string_view name) {
   if (name == "currval" || name == "lastval") return StateAccess::kReadsSequence;
+  if (name == "set_limit") return StateAccess::kOpaque;
   if (name == "nextval") return StateAccess::kAdvancesSequence;
   if (name == "setval") return StateAccess::kSetsSequence;
   return name == "set_config" ? StateAccess::kChangesSetting : StateAccess::kNone;
@@ -466,14 +541,18 @@ FunctionTable::FunctionTable() {
     auto& definition = add_function(model.name, model.argument_types, model.result_type,
                                     model.volatility, call_catalog_function);
     definition.is_strict = model.is_strict;
-    definition.default_arguments = model.default_arguments;
+    definition.set_parameters(model.argument_names, model.default_arguments);
+    definition.result_fields = model.result_fields;
   }
   for (const char* name : {"create_distributed_table", "create_distributed_table_concurrently"}) {
-    auto& distribute =
-        add_function(name, {kText, kText, kText}, kVoid, kVolatile, create_distributed_table);
-    distribute.argument_names = {"table_name", "distribution_column", "colocate_with"};
-    distribute.default_arguments = {Value::from_string("default")};
+    auto& distribute = add_function(name, {kText, kText, kText, kInt4}, kVoid, kVolatile,
+                                    create_distributed_table);
+    distribute.argument_names = {"table_name", "distribution_column", "colocate_with",
+                                 "shard_count"};
+    distribute.default_arguments = {Value::from_string("default"), Value::from_integer(0)};
   }
+  add_function(std::string(kSearchMappingFunctionName), {kText}, kInt8, kStable,
+               get_search_mapping);
   add_function("undistribute_table", {kText}, kVoid, kVolatile, call_undistribute_table)
       .argument_names = {"table_name"};
   add_function("create_reference_table", {kText}, kVoid, kVolatile, create_reference_table);
@@ -510,6 +589,8 @@ FunctionTable::FunctionTable() {
                run_admin_function<AdminRequest::CANCEL_ALL_MOVES>);
   add_function("tessera_rebalance", {}, kInt8, kVolatile,
                run_admin_function<AdminRequest::REBALANCE>);
+  add_function("tessera_set_replica_count", {kInt4}, kVoid, kVolatile,
+               run_admin_function<AdminRequest::SET_REPLICA_COUNT>);
   add_function("tessera_pause_balancing", {}, kVoid, kVolatile,
                run_admin_function<AdminRequest::PAUSE_BALANCING>);
   add_function("tessera_resume_balancing", {}, kVoid, kVolatile,
@@ -523,6 +604,11 @@ FunctionTable::FunctionTable() {
   add_function("tessera_remove_node", {kText}, kVoid, kVolatile,
                run_admin_function<AdminRequest::REMOVE_NODE>)
       .argument_names = {"node_name"};
+  add_function("tessera_backup_request", {kBytea}, kBytea, kVolatile, run_backup_request);
+  add_function("pg_is_in_recovery", {}, kBool, kVolatile, is_in_recovery);
+  add_function("pg_last_xact_replay_timestamp", {}, kTimestamptz, kVolatile,
+               fetch_replay_timestamp);
+  add_function("pg_promote", {}, kBool, kVolatile, run_promotion);
   add_function("tessera_skip_xact_ids", {kInt8}, kVoid, kVolatile,
                run_admin_function<AdminRequest::SKIP_TRANSACTION_IDS>);
 
@@ -549,11 +635,22 @@ FunctionTable::FunctionTable() {
       .default_arguments = {Value::from_bool(false)};
   add_function("set_config", {kText, kText, kBool}, kText, kVolatile, change_setting).is_strict =
       false;
+  add_function("set_limit", {kFloat4}, kFloat4, kVolatile, set_similarity_limit);
   add_advisory_functions</*kIsShared=*/false>();
   add_advisory_functions</*kIsShared=*/true>();
   add_function("pg_advisory_unlock_all", {}, kVoid, kVolatile, release_advisory_locks);
+  auto& notify = add_function("pg_notify", {kText, kText}, kVoid, kVolatile, add_notification);
+  notify.is_strict = false;
+  notify.has_commit_work = true;
+  for (const auto& [suffix, type] : {std::pair("addr", kInet), std::pair("port", kInt4)}) {
+    add_function(fmt::format("inet_client_{}", suffix), {}, type, kStable,
+                 get_connection_address<&SessionContext::client_address>);
+    add_function(fmt::format("inet_server_{}", suffix), {}, type, kStable,
+                 get_connection_address<&SessionContext::server_address>);
+  }
   add_function("pg_trigger_depth", {}, kInt4, kStable, get_trigger_depth);
   add_function(std::string(kDenialFinderName), {kOid}, kText, kStable, find_denied_function);
+  add_function("pg_reload_conf", {}, kBool, kVolatile, reload_configuration);
   add_function("pg_backend_pid", {}, kInt4, kStable, get_process_id);
   add_function("pg_cancel_backend", {kInt4}, kBool, kVolatile, signal_backend<false>);
   add_function("pg_terminate_backend", {kInt4}, kBool, kVolatile, signal_backend<true>);
@@ -603,9 +700,11 @@ std::optional<Value> try_call_session_function(SessionContext& session,
   return compute_result({*catalog, function, arguments});
 }
 
-// A repeated nextval only leaves a gap, and the undo releases transaction-level advisory locks.
+// A repeated nextval only leaves a gap, and the undo releases transaction-level advisory locks and
+// removes notifications.
 bool is_repeatable_function(const SessionFunction& function) {
-  constexpr std::string_view kRepeatableNames[] = {"nextval", "currval", "lastval", "pg_sleep"};
+  constexpr std::string_view kRepeatableNames[] = {"nextval", "currval", "lastval", "pg_sleep",
+                                                   "pg_notify"};
   const SessionFunctionDefinition& definition = get_function_table().definitions[function.id];
   return definition.volatility != Volatility::kVolatile ||
          std::ranges::count(kRepeatableNames, definition.name) > 0 ||

@@ -34,24 +34,9 @@ bool has_constant_name(const Expression& node) {
          (kind == ExpressionKind::kConstant || kind == ExpressionKind::kParameter);
 }
 
-// `node` can be null.
-void collect_calls(const PlanNodePtr& node, std::vector<const Expression*>& calls) {
-  if (!node) return;
-  for_each_expression(node->operation, [&](const ExpressionPtr& expression) {
-    if (!expression->contains_kind(ExpressionKind::kSessionCall)) return;
-    visit_expression(*expression, [&](const Expression& part) {
-      if (has_constant_name(part)) calls.push_back(&part);
-    });
-  });
-  for (const PlanNodePtr& input : node->inputs) collect_calls(input, calls);
-}
-
 std::vector<const Expression*> list_calls(const StatementPlan& plan) {
-  std::vector<const Expression*> calls;
-  if (!plan.has_session_calls) return calls;
-  collect_calls(plan.root, calls);
-  for (const Subquery& subquery : plan.subqueries) collect_calls(subquery.root, calls);
-  for (const CtePlan& cte : plan.ctes) collect_calls(cte.root, calls);
+  std::vector<const Expression*> calls = list_session_calls(plan);
+  std::erase_if(calls, [](const Expression* call) { return !has_constant_name(*call); });
   return calls;
 }
 

@@ -23,6 +23,7 @@
 #include "coordinator/state/session_identity.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/parser/ast_schema_change.h"
+#include "types/collator.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -109,7 +110,7 @@ bool can_use_relations(const CompiledStatement& compiled) {
   if (compiled.syntax->is_plannable()) return !compiled.relations.empty();
   return !is_any_statement_of<ast::TransactionStatement, ast::SetTransactionStatement,
                               ast::SetStatement, ast::ShowStatement, ast::DiscardStatement,
-                              ast::CloseStatement, ast::FetchStatement, ast::UnlistenStatement,
+                              ast::CloseStatement, ast::FetchStatement, ast::NotificationStatement,
                               ast::DeallocateStatement>(compiled);
 }
 
@@ -154,6 +155,8 @@ class SqlSession final : public Session {
     context_.advisory_locks.lost_lock_handler = [this] {
       terminate_session(AdvisoryLocks::make_lost_lock_error());
     };
+    context_.notifications.terminate_session =
+        std::bind_front(&SqlSession::terminate_session, this);
   }
   ~SqlSession() override {
     cancel_idle_timer();
@@ -161,13 +164,23 @@ class SqlSession final : public Session {
     if (termination_error_) context_.client.set_interruption(nullptr);
   }
 
+  SessionContext& get_context() { return context_; }
   Task<> select_database(std::string name) override {
     // The allocation of an id cannot wait.
     co_await id_blocks_.wait_for_first_block(context_.loop.event_loop, context_.loop.cluster_view);
     co_await context_.catalog.select_database(std::move(name));
     // A wait for the database's lock has started a transaction.
     if (context_.transaction.has_started()) co_await block_.commit_transaction();
+    const bool is_background = startup_.is_background;
     co_await log_in_session(context_, std::move(startup_));
+    if (const Collation collation = context_.catalog.get_default_collation();
+        has_bits(collation, Collation::kLibc))
+      context_.settings.set_database_locale(format_locale(collation));
+    if (is_background) {
+      // A stored setting must not disable foreign keys and triggers.
+      context_.settings.change_setting("session_replication_role", "origin", /*is_local=*/false);
+      context_.settings.end_transaction(/*is_committed=*/true);
+    }
     replication_ = co_await ReplicationSession::open_session(context_, block_);
   }
   Task<> execute_query(std::string_view text) override;
@@ -297,7 +310,9 @@ class SqlSession final : public Session {
   // A connection can also become half-open within a pipeline, a COPY or a result.
   void update_stall_timeout() { context_.client.set_stall_timeout(get_idle_timeout()); }
   void cancel_idle_timer() {
-    is_idle_ = false;
+    if (std::exchange(is_idle_, false) && block_.get_status() == BlockStatus::kIdle)
+      context_.settings.apply_reload();
+    context_.notifications.set_idle(false);
     if (idle_timer_id_ != 0)
       context_.loop.event_loop.cancel_timer(std::exchange(idle_timer_id_, 0));
   }
@@ -759,7 +774,8 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
     } catch (const SqlError& error) {
       // PostgreSQL runs the deferred checks at Sync, after the statement has completed.
       if (commits_for_sync && (error.sqlstate == SqlState::kForeignKeyViolation ||
-                               error.sqlstate == SqlState::kUniqueViolation))
+                               error.sqlstate == SqlState::kUniqueViolation ||
+                               error.sqlstate == SqlState::kExclusionViolation))
         send_command_tag(tag);
       throw;
     }
@@ -845,7 +861,7 @@ bool SqlSession::try_undo_cycle(const SqlError& error) {
 BlockStatus SqlSession::enter_idle_state() {
   if (block_.get_status() == BlockStatus::kIdle) {
     const SettingValues& values = context_.settings.get_values();
-    context_.transaction.get_speculation().begin_non_interactive(values.statement_timeout,
+    context_.transaction.get_speculation().begin_non_interactive(values.get_statement_timeout(),
                                                                  values.lock_timeout);
     initial_sequence_values_ = context_.sequence_values.current_values;
     initial_sequence_oid_ = context_.sequence_values.last_oid;
@@ -853,10 +869,12 @@ BlockStatus SqlSession::enter_idle_state() {
              !portals_.has_open_query()) {
     context_.transaction.get_distributed_transaction().release_statement_snapshots();
   }
+  context_.settings.set_standby(context_.loop.cluster_view.get_map().is_standby);
   context_.settings.report_changes(context_.client);
   cancel_idle_timer();
   compiler_.evict_statements();
   is_idle_ = true;
+  context_.notifications.set_idle(block_.get_status() == BlockStatus::kIdle);
   block_.clear_partial_commit();
   ungrouped_count_ = 0;
   context_.activity.record_idle_state(block_.get_status());
@@ -900,6 +918,10 @@ void SqlSession::schedule_termination(Duration delay, SqlError error) {
 std::unique_ptr<Session> create_sql_session(LoopContext& loop, const IdBlockClient& id_blocks,
                                             const SessionStartup& startup, SessionClient& client) {
   return std::make_unique<SqlSession>(loop, id_blocks, startup, client);
+}
+
+SessionContext& get_session_context(Session& session) {
+  return dynamic_cast<SqlSession&>(session).get_context();
 }
 
 }  // namespace tessera

@@ -28,6 +28,7 @@ namespace procedural {
 struct CompiledRoutine;
 }
 class CatalogSnapshot;
+class NotificationClient;
 class ResolvedTimestampTracker;
 class SessionActivity;
 class StatisticsCache;
@@ -40,6 +41,11 @@ struct CatalogState {
   uint32_t end_oid = 0;
   // ClusterMap::abandonment_version at that reservation.
   uint64_t oid_abandonment_version = 0;
+  // As in SequenceRange.
+  Timestamp oid_reservation_timestamp = 0;
+  // ClusterMap::skipped_id_block before the reservation. A restore raises it, and brings its own
+  // OIDs.
+  uint64_t oid_skipped_id_block = 0;
   // The entries of recent listings, by their encoding.
   absl::flat_hash_map<std::string, DescriptorPtr> listed_entries;
   // By role OID, the bytes that definitions have gained since their total size was last checked.
@@ -129,6 +135,7 @@ struct LoopContext {
   // Limits the part of get_memory_pool that the prepared statements of idle sessions hold.
   SharedMemoryPool* idle_statement_pool = nullptr;
   ResolvedTimestampTracker* resolved_timestamp = nullptr;
+  NotificationClient* notification_client = nullptr;
 
   // Null if the node has no memory budget.
   [[nodiscard]] SharedMemoryPool* get_memory_pool() const {

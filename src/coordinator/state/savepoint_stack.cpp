@@ -23,6 +23,7 @@ void SavepointStack::create_savepoint(std::string name) {
        .settings = std::move(settings),
        .catalog_mark = session_.catalog.create_mark(),
        .deferred_events = session_.deferred_events.create_mark(),
+       .notification_command_count = session_.notifications.get_command_count(),
        .access_share_lock_count = session_.access_share_locks.get_lock_count(),
        .total_byte_count = byte_count});
   truncate_stack(savepoints_.size());
@@ -57,6 +58,7 @@ void SavepointStack::start_rollback() {
   session_.settings.restore_snapshot(savepoint.settings);
   session_.catalog.restore_changes(*savepoint.catalog_mark);
   session_.deferred_events.restore_mark(savepoint.deferred_events);
+  session_.notifications.undo_commands(savepoint.notification_command_count);
   session_.transaction.get_distributed_transaction().start_rollback(savepoint.id);
   session_.access_share_locks.release_locks(savepoint.access_share_lock_count);
   session_.advisory_locks.release_portal_locks(savepoint.portal_number);

@@ -37,6 +37,7 @@ class SavepointStack {
     SessionSettings::Snapshot settings;
     std::unique_ptr<CatalogChanges::Mark> catalog_mark;
     DeferredEvents::Mark deferred_events;
+    size_t notification_command_count = 0;
     size_t access_share_lock_count = 0;
     // The memory of this savepoint and all outer ones.
     size_t total_byte_count = 0;

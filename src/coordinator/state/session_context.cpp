@@ -1,5 +1,6 @@
 #include "coordinator/state/session_context.h"
 
+#include "coordinator/events/deferrable_keys.h"
 #include "coordinator/events/event_queue.h"
 #include "coordinator/execution/function_snapshots.h"
 #include "coordinator/routines/procedural/function_call.h"
@@ -15,7 +16,9 @@ SessionContext::SessionContext(LoopContext& loop_context, const SessionStartup& 
       process_id(startup.process_id),
       settings(loop.default_settings, startup.parameters),
       transaction(loop, settings, *this, client),
-      catalog(loop, settings, transaction, access, access_share_locks) {}
+      catalog(loop, settings, transaction, access, access_share_locks),
+      client_address(startup.client_address),
+      server_address(startup.server_address) {}
 
 void SessionContext::send_notice(NoticeSeverity severity, const SqlError& notice) {
   if (severity < settings.get_values().min_notice_severity) return;
@@ -35,7 +38,8 @@ BindingContext SessionContext::create_binding_context(
           .transition_tables = statement->transition_tables != nullptr
                                    ? statement->transition_tables->get_descriptors()
                                    : std::span<const DescriptorPtr>(),
-          .unreadable_index_ids = catalog.get_unreadable_index_ids()};
+          .unreadable_index_ids = catalog.get_unreadable_index_ids(),
+          .default_collation = catalog.get_default_collation()};
 }
 
 Task<Value> SessionContext::call_function(const SessionFunction& function,
@@ -82,6 +86,11 @@ Task<> SessionContext::run_statement_events(StatementEvents events) {
 
 Task<> SessionContext::prepare_function_snapshot(const StatementPlan& plan) {
   return tessera::prepare_function_snapshot(*this, plan);
+}
+
+Task<std::vector<size_t>> SessionContext::find_excluded_rows(DescriptorPtr table, uint32_t position,
+                                                             std::string operations) {
+  return find_exclusion_conflicts(*this, std::move(table), position, std::move(operations));
 }
 
 void SessionContext::update_format_context(FormatContext& context) const {

@@ -10,6 +10,8 @@
 #include "coordinator/execution/statement_context.h"
 #include "coordinator/introspection/session_activity.h"
 #include "coordinator/introspection/system_catalogs/session_system_catalog.h"
+#include "coordinator/logical/published_writes.h"
+#include "coordinator/notifications/session_notifications.h"
 #include "coordinator/routines/advisory_locks.h"
 #include "coordinator/schema/access_control/session_access.h"
 #include "coordinator/schema/catalog/session_catalog.h"
@@ -73,6 +75,8 @@ struct SessionContext final : SessionServices {
   TimeSlice routine_time_slice{loop.event_loop};
   uint64_t unnamed_cursor_count = 0;
   DeferredEvents deferred_events{*this};
+  PublishedWrites published_writes;
+  SessionNotifications notifications{*this};
   AdvisoryLocks advisory_locks{loop, transaction, settings};
   AccessShareLocks access_share_locks{loop, transaction, settings};
   // The innermost level of the stack of running statements. Never null.
@@ -87,6 +91,8 @@ struct SessionContext final : SessionServices {
   CopyOrdinals* copy_ordinals = nullptr;
   // Unless empty, it precedes each call of a built-in session function, also within a routine.
   std::function<void(const SessionFunction&, std::span<const Value>)> call_listener;
+  const SocketAddress client_address;
+  const SocketAddress server_address;
 
  private:
   // Only the executor calls these, through SessionServices.
@@ -106,6 +112,8 @@ struct SessionContext final : SessionServices {
     return copy_ordinals != nullptr ? copy_ordinals->find_ordinal(skipped_count) : std::nullopt;
   }
   Task<> run_statement_events(StatementEvents events) override;
+  Task<std::vector<size_t>> find_excluded_rows(DescriptorPtr table, uint32_t position,
+                                               std::string operations) override;
 
   StatementContext client_statement_;
   uint64_t irreversible_call_count_ = 0;

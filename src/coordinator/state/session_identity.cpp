@@ -2,13 +2,30 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
 
 #include "coordinator/schema/access_control/role_directory.h"
+#include "coordinator/state/stored_settings.h"
 #include "pgwire/null_client.h"
 #include "pgwire/startup.h"
 #include "types/time_zone.h"
 
 namespace tessera {
+namespace {
+
+// The bootstrap role must be able to log in while the catalog is unavailable. It then gets the
+// cached roles, which can be null.
+Task<std::shared_ptr<const RoleDirectory>> try_load_roles(SessionContext& session) {
+  try {
+    if (!session.loop.catalog_state.outage_start_time)
+      co_return co_await session.access.load_roles();
+  } catch (const SqlError& error) {
+    spdlog::warn("a session starts without the current stored settings: {}", error.message);
+  }
+  co_return session.loop.role_cache.roles;
+}
+
+}  // namespace
 
 bool has_expired_password(const LoopContext& loop, const proto::Role& role) {
   const int64_t now =
@@ -31,24 +48,27 @@ Task<std::optional<ScramVerifier>> find_role_verifier(LoopContext& loop, std::st
 
 Task<> log_in_session(SessionContext& session, SessionStartup startup) {
   const std::string name(find_startup_parameter(startup, "user"));
-  if (name.empty() || name == session.loop.options.user) co_return;
+  if (name.empty() || name == session.loop.options.user) {
+    if (const auto roles = co_await try_load_roles(session)) {
+      session.settings =
+          SessionSettings(build_login_settings(session, *roles, roles->get_role(kBootstrapRoleOid)),
+                          startup.parameters);
+    }
+    co_return;
+  }
   const auto roles = co_await session.access.load_roles();
   const proto::Role* role = roles->find_role(name);
-  if (role == nullptr || !role->can_log_in()) {
+  if (role == nullptr || (!role->can_log_in() && !startup.is_background)) {
     throw SqlError(SqlState::kInvalidAuthorizationSpecification,
                    R"(role "{}" is not permitted to log in)", name);
   }
   const RoleRights rights = co_await session.access.load_rights(role->oid());
-  rights.require_privilege(*co_await session.access.load_database(), kConnectPrivilege);
+  if (!startup.is_background)
+    rights.require_privilege(*co_await session.access.load_database(), kConnectPrivilege);
 
-  SessionSettings defaults(session.loop.default_settings, {});
-  for (const auto& setting : role->settings()) {
-    defaults.change_setting(setting.name(), setting.value(), /*is_local=*/false);
-  }
-  defaults.change_roles({role->oid(), name, role->is_superuser()}, std::nullopt,
-                        /*is_local=*/false);
   session.settings =
-      SessionSettings(std::make_shared<SettingValues>(defaults.get_values()), startup.parameters);
+      SessionSettings(build_login_settings(session, *roles, *role), startup.parameters);
+  if (!startup.is_background) co_await check_connection_limits(session, roles);
 }
 
 Task<> authorize_setting(SessionContext& session, std::string_view name) {

@@ -36,7 +36,7 @@ SessionTransaction::StatementScope::StatementScope(SessionTransaction& owner, bo
     : owner_(owner) {
   owner.is_in_statement_ = true;
   ++owner.statement_number_;
-  const Duration timeout = owner.settings_.get_values().statement_timeout;
+  const Duration timeout = owner.settings_.get_values().get_statement_timeout();
   if (!has_timeout || timeout == Duration::zero()) return;
   EventLoop& loop = owner.loop_.event_loop;
   timer_id_ = loop.start_timer(loop.get_time() + timeout, [this] {
@@ -73,6 +73,7 @@ uint64_t SessionTransaction::get_required_confirmation_number() const {
 }
 
 void SessionTransaction::update_timestamps() {
+  settings_.set_standby(loop_.cluster_view.get_map().is_standby);
   statement_timestamp_ =
       convert_unix_nanoseconds_to_timestamp(static_cast<int64_t>(loop_.event_loop.get_wall_time()));
   if (!transaction_timestamp_) transaction_timestamp_ = statement_timestamp_;
@@ -84,7 +85,8 @@ FormatContext SessionTransaction::get_format_context() const {
           .transaction_timestamp = transaction_timestamp_.value_or(statement_timestamp_),
           .extra_float_digits = values.extra_float_digits,
           .styles = values.styles,
-          .zone_abbreviation = values.zone_abbreviation};
+          .zone_abbreviation = values.zone_abbreviation,
+          .search_settings = values.search_settings};
 }
 
 FunctionContext SessionTransaction::create_function_context() {
@@ -96,7 +98,7 @@ FunctionContext SessionTransaction::create_function_context() {
 }
 
 void SessionTransaction::check_writable(std::string_view command) const {
-  if (settings_.get_transaction_modes().is_read_only) {
+  if (settings_.get_transaction_modes().is_read_only || loop_.cluster_view.get_map().is_standby) {
     throw SqlError(SqlState::kReadOnlySqlTransaction,
                    "cannot execute {} in a read-only transaction", command);
   }
@@ -162,6 +164,7 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
   // An INSERT has called all of its functions before that, but a stored one can leave work for
   // the commit.
   begin_statement(is_last_statement && !plan->has_user_calls && !plan->has_triggers &&
+                      !plan->has_commit_work &&
                       (!plan->has_session_calls || plan->command == CommandKind::kInsert),
                   level);
   return start_execution(std::move(plan), std::move(parameters), *transaction_);
@@ -170,6 +173,7 @@ std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
 std::unique_ptr<StatementExecution> SessionTransaction::start_execution(
     std::shared_ptr<const StatementPlan> plan, Row parameters, ShardDispatcher& dispatcher,
     bool allows_whole_statement) {
+  loop_.statement_recorder.get_usage().record_scans(*plan);
   return start_statement(std::move(plan), std::move(parameters), create_function_context(),
                          dispatcher, services_,
                          {.allows_whole_statement = allows_whole_statement,
@@ -221,6 +225,7 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
        .lock_timeout =
            lock_timeout > Duration::zero() ? std::min(lock_timeout, kMaxLockWait) : kMaxLockWait,
        .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots});
+  const bool is_write = plan->command != CommandKind::kSelect;
   std::vector<Row> rows;
   try {
     auto execution = start_statement(std::move(plan), std::move(parameters),
@@ -228,6 +233,8 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
     rows = co_await read_all_rows(*execution);
     execution.reset();
     co_await separate_transaction_->commit_transaction();
+    // No backup may have a row without the reservation of its sequence value or OID.
+    if (is_write) transaction_->observe_timestamp(separate_transaction_->get_latest_timestamp());
   } catch (const SqlError& error) {
     // The unknown outcome is not that of the client's transaction.
     if (error.sqlstate != SqlState::kTransactionResolutionUnknown) throw;

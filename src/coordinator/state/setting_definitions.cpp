@@ -11,6 +11,7 @@
 #include <limits>
 
 #include "common/sql_error.h"
+#include "types/text_search/languages.h"
 #include "types/time_zone.h"
 
 namespace tessera {
@@ -285,6 +286,24 @@ std::string parse_time_zone(const SettingDefinition& /*definition*/, std::string
   return std::move(setting.name);
 }
 
+std::string parse_search_configuration(const SettingDefinition& definition, std::string_view text,
+                                       SettingValues& values) {
+  const Language* language = find_language(text);
+  if (language == nullptr) throw make_invalid_value_error(definition, text);
+  values.search_settings.configuration_oid = language->configuration_oid;
+  return fmt::format("pg_catalog.{}", language->name);
+}
+
+template <double SearchSettings::* kThreshold>
+std::string parse_threshold(const SettingDefinition& definition, std::string_view text,
+                            SettingValues& values) {
+  double number = 0;
+  if (!absl::SimpleAtod(std::string(text), &number) || !(number >= 0 && number <= 1))
+    throw make_invalid_value_error(definition, text);
+  values.search_settings.*kThreshold = number;
+  return fmt::format("{:g}", number);
+}
+
 template <typename Number, int kMinimum>
 std::string parse_number(const SettingDefinition& definition, std::string_view text,
                          SettingValues& /*values*/) {
@@ -404,6 +423,8 @@ constexpr SettingDefinition kDefinitions[] = {
     {"DateStyle", "ISO, MDY", parse_date_style, "The text format of dates.", kReported | kList},
     {"default_table_access_method", "heap", parse_default_word, "The storage of new tables."},
     {"default_tablespace", "", parse_default_word, "The tablespace of new tables."},
+    {"default_text_search_config", "pg_catalog.english", parse_search_configuration,
+     "The configuration of the text search functions that name none."},
     {"default_toast_compression", "pglz", parse_default_word,
      "No effect: storage compresses blocks."},
     {"default_transaction_deferrable", "off", parse_mode_flag<&TransactionModes::is_deferrable>,
@@ -444,8 +465,17 @@ constexpr SettingDefinition kDefinitions[] = {
     {"plpgsql.extra_errors", "none", parse_default_word, "The optional checks of PL/pgSQL."},
     {"plpgsql.variable_conflict", "error", parse_default_word,
      "The meaning of a name that is both a variable and a column."},
+    {"pg_trgm.similarity_threshold", "0.3", parse_threshold<&SearchSettings::similarity_threshold>,
+     "The threshold of the operator %."},
+    {"pg_trgm.strict_word_similarity_threshold", "0.5",
+     parse_threshold<&SearchSettings::strict_word_similarity_threshold>,
+     "The threshold of the operators <<% and %>>."},
+    {"pg_trgm.word_similarity_threshold", "0.6",
+     parse_threshold<&SearchSettings::word_similarity_threshold>,
+     "The threshold of the operators <% and %>."},
     {"role", "none", parse_default_word, "The role that replaces the one that logged in."},
-    {"row_security", "on", parse_any_boolean, "No effect: there are no row security policies."},
+    {"row_security", "on", parse_value_flag<&SettingValues::applies_row_security>,
+     "If off, a query that a policy would restrict is an error."},
     {"search_path", R"("$user", public)", parse_search_path, "The schemas for unqualified names.",
      kList | kQuotedList},
     {"server_encoding", "UTF8", nullptr, "The character set of stored text.", kReported},
@@ -473,6 +503,9 @@ constexpr SettingDefinition kDefinitions[] = {
      "Whether the dump that the session loads comes from release 0.5 or earlier."},
     {"tessera.max_slot_lag", "1d", parse_timeout<&SettingValues::max_slot_lag>,
      "The lag at which a replication slot that the session creates is invalidated."},
+    {"tessera.max_statement_timeout", "0", parse_timeout<&SettingValues::max_statement_timeout>,
+     "The longest duration of one statement, whatever statement_timeout is.",
+     SettingDefinition::kSuperuser},
     {"tessera.parallel_commit", "on", parse_value_flag<&SettingValues::allows_parallel_commit>,
      "Whether the shards of a small transaction log their votes in one round."},
     {"tessera.point_plans", "on", parse_value_flag<&SettingValues::allows_point_plans>,

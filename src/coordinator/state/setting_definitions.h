@@ -2,6 +2,8 @@
 
 #include <absl/time/time.h>
 
+#include <algorithm>
+#include <bitset>
 #include <map>
 #include <memory>
 #include <optional>
@@ -33,8 +35,16 @@ struct RoleIdentity {
 
 // One version of all settings.
 struct SettingValues {
+  // Returns the lower of the two timeouts that are enabled, or 0.
+  [[nodiscard]] Duration get_statement_timeout() const {
+    const auto [lower, higher] = std::minmax(statement_timeout, max_statement_timeout);
+    return lower == Duration::zero() ? higher : lower;
+  }
+
   // The text that SHOW prints, parallel to get_setting_definitions.
   std::vector<std::string> texts;
+  // By the same index: the value is not that of the node or of ALTER SYSTEM.
+  std::bitset<128> is_overridden;
   // Application-defined settings, which have a period in their lowercase name.
   std::map<std::string, std::string> custom_texts;
   // By lowercase name: identifies the last SET without LOCAL, even if that has kept the text.
@@ -42,6 +52,7 @@ struct SettingValues {
 
   // A timeout of 0 is disabled.
   Duration statement_timeout{};
+  Duration max_statement_timeout{};
   Duration lock_timeout{};
   Duration max_slot_lag = 24h;
   Duration idle_in_transaction_timeout{};
@@ -55,9 +66,11 @@ struct SettingValues {
   std::optional<std::string> zone_abbreviation;
   int extra_float_digits = 1;
   TextStyles styles;
+  SearchSettings search_settings;
   NoticeSeverity min_notice_severity = NoticeSeverity::kNotice;
   // session_replication_role is "replica".
   bool is_replica_role = false;
+  bool applies_row_security = true;
   bool allows_parallel_commit = true;
   bool allows_clock_snapshots = false;
   std::vector<std::string> search_path;

@@ -162,12 +162,17 @@ void SessionSettings::apply_startup_setting(std::string_view name, std::string_v
   change_setting(name, value, /*is_local=*/false);
 }
 
+std::string SessionSettings::format_setting(const SettingDefinition& definition) const {
+  if (definition.name == "in_hot_standby") return std::string(format_boolean(is_standby_));
+  if (definition.name == "lc_collate" || definition.name == "lc_ctype") return database_locale_;
+  return (definition.flags & SettingDefinition::kTransactionMode) != 0
+             ? format_transaction_mode(definition, get_transaction_modes())
+             : current_->texts[get_definition_index(definition)];
+}
+
 std::optional<std::string> SessionSettings::find_setting(std::string_view name) const {
-  if (const SettingDefinition* definition = find_setting_definition(name)) {
-    return (definition->flags & SettingDefinition::kTransactionMode) != 0
-               ? format_transaction_mode(*definition, modes_)
-               : current_->texts[get_definition_index(*definition)];
-  }
+  if (const SettingDefinition* definition = find_setting_definition(name))
+    return format_setting(*definition);
   const auto custom = current_->custom_texts.find(absl::AsciiStrToLower(std::string(name)));
   if (custom == current_->custom_texts.end()) return std::nullopt;
   return custom->second;
@@ -213,6 +218,7 @@ void SessionSettings::change_setting(std::string_view name, std::optional<std::s
       const size_t index = get_definition_index(*definition);
       values->texts[index] =
           definition->parse_value(*definition, value.value_or(startup_->texts[index]), *values);
+      values->is_overridden.set(index, value || startup_->is_overridden.test(index));
       return values;
     }
     const auto initial = startup_->custom_texts.find(key);
@@ -322,6 +328,24 @@ void SessionSettings::apply_statement(const ast::SetTransactionStatement& statem
   if (modes.is_deferrable) change_mode("deferrable", format_boolean(*modes.is_deferrable));
 }
 
+void SessionSettings::replace_defaults() {
+  const std::shared_ptr<const SettingValues> defaults = std::move(reloaded_defaults_);
+  for (std::shared_ptr<const SettingValues>* version : {&startup_, &committed_}) {
+    const auto values = std::make_shared<SettingValues>(**version);
+    for (const SettingDefinition& definition : get_setting_definitions()) {
+      const size_t index = get_definition_index(definition);
+      if (definition.parse_value == nullptr || definition.name == "role" ||
+          values->is_overridden.test(index) || values->texts[index] == defaults->texts[index]) {
+        continue;
+      }
+      values->texts[index] = definition.parse_value(definition, defaults->texts[index], *values);
+    }
+    *version = values;
+  }
+  pending_ = current_ = committed_;
+  modes_ = current_->default_modes;
+}
+
 void SessionSettings::reset_all_settings() {
   pending_ = current_ = keep_custom_names(startup_, *current_);
 }
@@ -369,7 +393,7 @@ void SessionSettings::send_parameter_statuses(SessionClient& client) {
     const size_t index = get_definition_index(definition);
     if ((definition.flags & SettingDefinition::kReported) != 0 &&
         (!reported_ || reported_->texts[index] != current_->texts[index])) {
-      client.send_parameter_status(definition.name, current_->texts[index]);
+      client.send_parameter_status(definition.name, format_setting(definition));
     }
   }
   reported_ = current_;

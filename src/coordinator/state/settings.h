@@ -33,7 +33,15 @@ class SessionSettings {
 
   // The reference is valid until the next change or end_transaction.
   [[nodiscard]] const SettingValues& get_values() const { return *current_; }
-  [[nodiscard]] const TransactionModes& get_transaction_modes() const { return modes_; }
+  [[nodiscard]] TransactionModes get_transaction_modes() const {
+    TransactionModes modes = modes_;
+    modes.is_read_only |= is_standby_;
+    return modes;
+  }
+  // Takes ClusterMap::is_standby, which makes every transaction read-only.
+  void set_standby(bool is_standby) {
+    if (std::exchange(is_standby_, is_standby) != is_standby) reported_.reset();
+  }
 
   [[nodiscard]] const RoleIdentity& get_login_role() const { return startup_->session_role; }
   [[nodiscard]] const RoleIdentity& get_current_role() const {
@@ -51,6 +59,8 @@ class SessionSettings {
 
   // Sets the current role's attribute, which ALTER ROLE can change, for this transaction.
   void update_superuser_attribute(bool is_superuser);
+  // Sets "lc_collate" and "lc_ctype".
+  void set_database_locale(std::string name) { database_locale_ = std::move(name); }
 
   // Returns the text that SHOW prints, or nothing for an unknown `name`.
   [[nodiscard]] std::optional<std::string> find_setting(std::string_view name) const;
@@ -66,6 +76,15 @@ class SessionSettings {
   void apply_statement(const ast::SetTransactionStatement& statement);
   // Unlike RESET ALL, it resets the roles too.
   void reset_all_settings();
+
+  // The values of `defaults` replace those that are not overridden, at the next apply_reload.
+  void request_reload(std::shared_ptr<const SettingValues> defaults) {
+    reloaded_defaults_ = std::move(defaults);
+  }
+  // Call it between transactions.
+  void apply_reload() {
+    if (reloaded_defaults_) replace_defaults();
+  }
 
   // Records that the transaction has run a query, after which its modes cannot be relaxed.
   void mark_query_started() { has_started_query_ = true; }
@@ -100,7 +119,9 @@ class SessionSettings {
   void apply_startup_options(std::string_view options);
   void apply_startup_setting(std::string_view name, std::string_view value);
   void change_transaction_mode(const SettingDefinition& definition, std::string_view value);
+  [[nodiscard]] std::string format_setting(const SettingDefinition& definition) const;
   void send_parameter_statuses(SessionClient& client);
+  void replace_defaults();
 
   // The versions are immutable and shared, so a transaction without SET copies nothing.
   std::shared_ptr<const SettingValues> startup_;
@@ -110,11 +131,14 @@ class SessionSettings {
   std::shared_ptr<const SettingValues> current_;
   std::shared_ptr<const SettingValues> reported_;
   uint64_t assignment_count_ = 0;
+  std::shared_ptr<const SettingValues> reloaded_defaults_;
   const RoleIdentity* role_override_ = nullptr;
+  std::string database_locale_ = "C";
   TransactionModes modes_;
   bool has_started_query_ = false;
   bool is_replication_connection_ = false;
   bool has_savepoint_ = false;
+  bool is_standby_ = false;
 };
 
 }  // namespace tessera

@@ -47,6 +47,12 @@ void TransactionBlock::reject_outside_block(std::string_view command) const {
   if (has_single_statement()) throw make_no_block_error(command);
 }
 
+void TransactionBlock::reject_if_restricted(std::string_view action) const {
+  if (!is_security_restricted_) return;
+  throw SqlError(SqlState::kInsufficientPrivilege, "cannot {} within security-restricted operation",
+                 action);
+}
+
 void TransactionBlock::reject_inside_block(std::string_view command) {
   if (!has_single_statement()) {
     throw SqlError(SqlState::kActiveSqlTransaction, "{} cannot run inside a transaction block",
@@ -131,6 +137,7 @@ bool TransactionBlock::has_precommit_work() const {
          session_.catalog.has_unchecked_changes() || session_.catalog.has_routine_changes() ||
          session_.access.has_privilege_changes() || session_.access.has_role_changes() ||
          session_.cursors.find_unread_holdable_cursor() ||
+         session_.notifications.get_command_count() > 0 ||
          !session_.catalog.get_temporary_schema().commit_actions.empty();
 }
 
@@ -152,6 +159,8 @@ Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
   if (session_.catalog.has_routine_changes()) co_await session_.access.announce_routine_changes();
   if (session_.catalog.has_revoked_locks()) co_await record_lost_invalidation(session_);
   if (session_.catalog.has_unchecked_changes()) co_await announce_definition_changes(session_);
+  if (session_.notifications.get_command_count() > 0)
+    co_await session_.notifications.prepare_commit();
   co_return obsolete_actions;
 }
 
@@ -183,6 +192,7 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
     }
   }
   session_.deferred_events.end_transaction();
+  session_.published_writes.end_transaction();
   reset_state(BlockStatus::kIdle);
   UncommittedStates sequence_states = start_undone_state_removal(session_, /*is_commit=*/true);
   const TransactionId announcing_id =
@@ -216,7 +226,10 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
     co_await delete_definition_announcement(session_, announcing_id);
   if (std::exchange(session_.sequence_values.has_retired_state, false))
     start_retired_state_removal(session_.loop);
+  session_.activity.record_transaction_end(!error);
   session_.settings.end_transaction(!error, is_chained && !error);
+  if (session_.notifications.get_command_count() > 0)
+    co_await session_.notifications.finish_commit(error);
   if (error) std::rethrow_exception(error);
   if (has_separate_locks) co_await transaction.wait_for_releases();
   for (const auto& key : obsolete_actions) {
@@ -278,6 +291,8 @@ void TransactionBlock::fail_whole_transaction() {
 }
 
 void TransactionBlock::abort_transaction(bool keeps_modes) {
+  if (status_ != BlockStatus::kFailed || is_recoverable_)
+    session_.activity.record_transaction_end(/*is_committed=*/false);
   if (std::exchange(is_recoverable_, false)) {
     session_.transaction.get_id_reservation().fail_transaction();
   }
@@ -288,10 +303,12 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   start_undone_state_removal(session_, /*is_commit=*/false);
   session_.transaction.abort_transaction();
   session_.deferred_events.end_transaction();
+  session_.published_writes.end_transaction();
   session_.access_share_locks.end_transaction(/*is_outcome_known=*/true);
   session_.advisory_locks.release_portal_locks(/*savepoint_number=*/0);
   session_.cursors.end_transaction(/*is_committed=*/false);
   session_.settings.end_transaction(false, keeps_modes);
+  session_.notifications.abort_transaction();
   session_.catalog.discard_changes();
   session_.system_catalog.end_transaction();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string_view>
+#include <utility>
 
 #include "coordinator/commands/ddl/temporary_tables.h"
 #include "coordinator/session/portal_table.h"
@@ -48,6 +49,13 @@ class TransactionBlock {
   void reject_inside_block(std::string_view command);
   [[nodiscard]] bool needs_immediate_commit() const { return needs_immediate_commit_; }
 
+  // Starts or ends a security-restricted operation, and returns the previous state.
+  bool exchange_security_restriction(bool is_restricted) {
+    return std::exchange(is_security_restricted_, is_restricted);
+  }
+  // Throws 42501 within one. `action` would leave state in the session.
+  void reject_if_restricted(std::string_view action) const;
+
   // Runs a transaction control statement and returns the command tag.
   Task<std::string_view> run_statement(const ast::TransactionStatement& statement);
   // Whether a request of the transaction's last statement may commit it on its shard.
@@ -91,6 +99,7 @@ class TransactionBlock {
   bool has_failed_rollback_ = false;
   // A COMMIT in a routine can have committed writes.
   bool has_partial_commit_ = false;
+  bool is_security_restricted_ = false;
 };
 
 }  // namespace tessera

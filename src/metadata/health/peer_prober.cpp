@@ -51,8 +51,9 @@ void PeerProber::set_targets(std::vector<NodeInfo> nodes) {
   loop_.post_callback([this, nodes = std::move(nodes)] { replace_targets(nodes); });
 }
 
-void PeerProber::mark_active() {
-  loop_.post_callback([this] {
+void PeerProber::mark_active(int utilization_percent) {
+  loop_.post_callback([this, utilization_percent] {
+    utilization_percent_ = utilization_percent;
     activity_deadline_ = loop_.get_time() + kActivityDuration;
     activated_.notify_all();
   });
@@ -94,11 +95,10 @@ Task<> PeerProber::run_ticks() {
       continue;
     }
     if (interval == kNoTimeout) {
-      // Open connections would exchange keepalives.
+      // The connections stay open, but nothing would show that one has been lost.
       for (auto& [id, target] : targets_) {
-        if (target.connection_state != ConnectionState::kOpen) continue;
-        target.connection_state = ConnectionState::kUnopened;
-        rpc_node_.close_connections(target.node.rpc_address);
+        if (target.connection_state == ConnectionState::kOpen)
+          target.connection_state = ConnectionState::kUnopened;
       }
     }
     co_await activated_.wait_for_notification(loop_, add_saturating(loop_.get_time(), interval));
@@ -149,7 +149,10 @@ Duration PeerProber::send_due_probes() {
   size_t routine_count = 0;
   if (now < activity_deadline_) {
     interval = kTickInterval;
-    routine_count = kMaxRoutineProbesPerTick;
+    // A worker is the target of as many probes as it sends, so even one per tick finds it soon.
+    routine_count = role_ == NodeRole::kCoordinator
+                        ? kMaxRoutineProbesPerTick
+                        : 1 + (kMaxRoutineProbesPerTick - 1) * utilization_percent_ / 100;
   } else if (role_ == NodeRole::kCoordinator) {
     interval = kIdleProbeInterval;
     if (now - kIdleProbeInterval >= idle_probe_time_) {
@@ -240,7 +243,7 @@ void PeerProber::record_response(Target& target) {
 void PeerProber::set_suspicion_flag(bool& flag, bool value) {
   if (std::exchange(flag, value) == value) return;
   // If the fault is here, the other targets soon fail too, and the controller ignores this node.
-  if (value) mark_active();
+  if (value) mark_active(/*utilization_percent=*/100);
   publish_suspicions();
 }
 

@@ -27,9 +27,9 @@ class PeerProber {
   PeerProber(RpcNode& monitor_node, NodeRole role, std::function<void(Suspicions)> listener);
 
   void set_targets(std::vector<NodeInfo> nodes);
-  // Probes all targets at the full rate for the next second.
-  void mark_active();
-  // The same for one target, which another node suspects.
+  // Probes all targets for the next second. A worker's rate follows `utilization_percent`.
+  void mark_active(int utilization_percent);
+  // Probes one target, which another node suspects, at the full rate for the next second.
   void watch_target(NodeId node_id);
 
  private:
@@ -75,6 +75,7 @@ class PeerProber {
   Duration normal_round_trip_{};
   NodeId last_routine_target_id_ = 0;
   TimePoint activity_deadline_ = TimePoint::min();
+  int utilization_percent_ = 0;
   TimePoint idle_probe_time_ = TimePoint::min();
   WaitQueue activated_;
 };

@@ -18,6 +18,14 @@ void SnapshotClock::count_snapshot(TimePoint now) {
   if (++snapshot_count_ == kMinSnapshotsPerSecond) request_windows_();
 }
 
+// The empty window limits the requests until the first real one arrives.
+void SnapshotClock::record_time_lease() {
+  const TimePoint now = loop_.get_time();
+  if (now < window_.expiry) return;
+  window_ = {.expiry = now + kTimeLeaseDuration};
+  request_windows_();
+}
+
 std::optional<SnapshotClock::Snapshot> SnapshotClock::try_take_snapshot(Timestamp min_timestamp) {
   const TimePoint raw_time = loop_.get_raw_time();
   const TimePoint now = loop_.get_time();

@@ -34,6 +34,8 @@ class SnapshotClock {
   std::optional<Snapshot> try_take_snapshot(Timestamp min_timestamp);
   // Frequent calls keep the time leases in force.
   void count_snapshot(TimePoint now);
+  // A round has found the time leases in force, so even rare snapshots should use them.
+  void record_time_lease();
 
  private:
   const EventLoop& loop_;

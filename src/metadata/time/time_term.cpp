@@ -7,8 +7,10 @@ namespace {
 
 constexpr Duration kLeaseReportTimeout = 400ms;
 
+// A suspected worker would keep the window closed. It loses its primaries, and like a dead one, it
+// affects the window only through the shards that it still serves.
 bool is_live_worker(const NodeInfo& node) {
-  return node.role == NodeRole::kWorker && node.is_alive;
+  return node.role == NodeRole::kWorker && node.is_alive && !node.is_suspected;
 }
 
 }  // namespace

@@ -19,7 +19,6 @@ constexpr Duration kMaxTickInterval = 3 * kReplicationTickInterval;
 
 PeerLink::PeerLink(PeerLinkContext& context, const NodeInfo& node, RpcPeer& rpc_peer)
     : context_(context), rpc_peer_(rpc_peer) {
-  request_.set_version(kReplicationProtocolVersion);
   request_.set_sender_id(context.view.get_local_node_id());
   request_.set_sender_incarnation(context.view.get_local_incarnation());
   request_.set_sender_loop(context.loop_index);

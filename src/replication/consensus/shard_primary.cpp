@@ -247,6 +247,10 @@ void ShardPrimary::try_start_streaming(Follower& follower) {
     CatchUpPacer& pacer = follower.link->get_catch_up_pacer();
     follower.mode = Follower::Mode::kAwaitingPacer;
     if (!pacer.try_start_shard()) return;
+    if (follower.next_index <= log_.get_base_index()) {
+      if (const LogSpill* spill = replica_.get_catch_up_tracker().find_spill())
+        pacer.charge_bytes(spill->get_file_size());
+    }
     for (LogIndex index = std::max(follower.next_index, log_.get_base_index() + 1);
          index <= log_.get_last_index(); ++index) {
       pacer.charge_bytes(log_.get_entry(index).content.size());
@@ -254,6 +258,16 @@ void ShardPrimary::try_start_streaming(Follower& follower) {
   }
   follower.mode = Follower::Mode::kStreaming;
   if (follower.next_index <= log_.get_last_index()) enqueue_follower(follower);
+}
+
+bool ShardPrimary::has_absent_member() const {
+  return std::ranges::any_of(followers_, [this](const Follower& follower) {
+    return follower.is_member && follower.link != nullptr && !follower.copy_start_time &&
+           follower.match_index < log_.get_applied_index() &&
+           (!follower.is_streaming() || follower.link->is_peer_down() ||
+            follower.stall_start_time.value_or(TimePoint::max()) <
+                context_.event_loop.get_time() - kReplicationTickInterval);
+  });
 }
 
 bool ShardPrimary::has_streaming_majority() const {
@@ -505,6 +519,18 @@ void ShardPrimary::handle_tick(TimePoint now) {
   }
   record_catch_up_progress(now);
   advance_move();
+}
+
+uint64_t ShardPrimary::find_max_follower_lag() const {
+  const LogIndex commit_index = replica_.get_commit_index();
+  LogIndex min_index = commit_index;
+  for (const Follower& follower : followers_) {
+    // A follower that has not answered this primary is known to lack only its entries.
+    if (follower.is_member)
+      min_index = std::min(
+          min_index, follower.match_index != 0 ? follower.match_index : follower.catch_up_index);
+  }
+  return commit_index - min_index;
 }
 
 bool ShardPrimary::report_lagging_followers(LoopReport& report) const {

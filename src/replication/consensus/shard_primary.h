@@ -32,6 +32,8 @@ class ShardPrimary final : public SharedLease::Member {
   void append_membership(const Membership& membership, uint64_t lost_id_block = 0);
   // Call it after appending to the log.
   void replicate_entries();
+  // Whether a member that is not copying the shard lacks applied entries, and is not taking them.
+  [[nodiscard]] bool has_absent_member() const;
   // See Replica for these two.
   void append_entry(std::string payload);
   void defer_entry(std::string payload);
@@ -63,6 +65,7 @@ class ShardPrimary final : public SharedLease::Member {
   // See Replica::has_disk_space.
   [[nodiscard]] bool has_disk_space(DiskWriteKind kind) const;
   [[nodiscard]] bool is_serving() const { return is_serving_; }
+  [[nodiscard]] Epoch get_predecessor_epoch() const { return predecessor_epoch_; }
   [[nodiscard]] bool has_served() const { return has_served_; }
   // Returns a bound on the timestamps served in this and all earlier epochs.
   [[nodiscard]] Timestamp get_served_timestamp() const {
@@ -78,6 +81,8 @@ class ShardPrimary final : public SharedLease::Member {
   [[nodiscard]] std::optional<ShardProgress> create_progress_report() const;
   // Returns true if it has added any to `report`.
   bool report_lagging_followers(LoopReport& report) const;
+  // Returns the most committed entries that a member lacks.
+  [[nodiscard]] uint64_t find_max_follower_lag() const;
 
  private:
   // Bit 0 stands for the old members of the latest membership, and bit 1 for the new ones if it is
@@ -182,6 +187,7 @@ class ShardPrimary final : public SharedLease::Member {
   ShardLog& log_;
   // The index of the first entry of this epoch.
   const LogIndex start_index_;
+  const Epoch predecessor_epoch_ = log_.get_last_epoch();
   absl::InlinedVector<Follower, 2> followers_;
   // Empty unless serving. A move waits for the whole log, so its first step empties it too.
   absl::InlinedVector<LogEntry, 2> deferred_entries_;

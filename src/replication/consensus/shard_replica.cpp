@@ -16,6 +16,8 @@ constexpr size_t kLaggingBacklogBytes = size_t{16} << 20;
 constexpr LogIndex kMaxBacklogEntryCount = 1000;
 // A replica that acknowledges no entry for this long is the first to lose its retained entries.
 constexpr Duration kReplicaStallTimeout = 1s;
+// Fewer bytes are not worth a write to a LogSpill.
+constexpr size_t kMinSpilledEntrySize = size_t{16} << 10;
 
 }  // namespace
 
@@ -72,6 +74,10 @@ LogIndex ShardReplica::append_entry(std::string payload) {
 void ShardReplica::defer_entry(std::string payload) {
   TESSERA_CHECK(is_serving(), "defer_entry on shard {}, which is not serving", shard_id_);
   primary_->defer_entry(std::move(payload));
+}
+
+Epoch ShardReplica::get_predecessor_epoch() const {
+  return primary_ == nullptr ? 0 : primary_->get_predecessor_epoch();
 }
 
 bool ShardReplica::has_lease(Timestamp timestamp) {
@@ -196,6 +202,7 @@ void ShardReplica::handle_tick(TimePoint now, bool is_removal_check_due) {
     trim_log();
     if (primary_ != nullptr) spill_log();
   }
+  if (catch_up_tracker_.has_member_index()) trim_log();
   if (takeover_ != nullptr) takeover_->handle_tick();
   advance_takeover();
   if (is_removal_check_due && !is_appointed() && !is_copying() &&
@@ -378,6 +385,7 @@ void ShardReplica::apply_entries(TimePoint deadline) {
 void ShardReplica::set_replicated_index(LogIndex index) {
   if (std::exchange(replicated_index_, index) == index) return;
   stall_start_time_.reset();
+  needs_member_copy_ = false;
   trim_log();
 }
 
@@ -394,6 +402,7 @@ bool ShardReplica::is_over_retention_limit() {
   // entries that they have yet to send to their slower follower, which would need a copy.
   const TimePoint now = context_.event_loop.get_time();
   if (!stall_start_time_) stall_start_time_ = now;
+  if (catch_up_tracker_.has_member_index()) return is_above(limit / 16 * 15);
   return is_above(now - *stall_start_time_ >= kReplicaStallTimeout ? limit / 8 * 7 : limit);
 }
 
@@ -406,16 +415,45 @@ void ShardReplica::spill_log() {
       2 * *needed_index >= log_.get_base_index() + log_.get_applied_index()) {
     return;
   }
+  open_spill().start_write(pinned_byte_count - threshold);
+}
+
+LogSpill& ShardReplica::open_spill() {
   if (catch_up_tracker_.find_spill() == nullptr) {
-    catch_up_tracker_.set_spill(std::make_shared<LogSpill>(
-        context_.event_loop, context_.runtime.get_file_system(), shard_id_, log_, [this] {
-          if (primary_ != nullptr) primary_->replicate_entries();
-        }));
+    catch_up_tracker_.set_spill(std::make_shared<LogSpill>(context_.event_loop,
+                                                           context_.runtime.get_file_system(),
+                                                           context_.store, shard_id_, log_, [this] {
+                                                             if (primary_ != nullptr)
+                                                               primary_->replicate_entries();
+                                                           }));
   }
-  catch_up_tracker_.find_spill()->start_write(pinned_byte_count - threshold);
+  return *catch_up_tracker_.find_spill();
+}
+
+// It starts above the share of followers, and well below the limit at which entries are dropped.
+void ShardReplica::spill_log_for_members() {
+  if (catch_up_tracker_.has_member_index()) {
+    const LogSpill* spill = catch_up_tracker_.find_spill();
+    if (spill != nullptr) log_.trim_entries(spill->get_last_index());
+    needs_member_copy_ =
+        spill == nullptr || spill->is_oversized() || context_.store.is_disk_space_low();
+    catch_up_tracker_.set_member_index(needs_member_copy_ ? std::nullopt
+                                                          : std::optional(replicated_index_ + 1));
+    if (catch_up_tracker_.find_spill() == nullptr) catch_up_tracker_.set_member_index(std::nullopt);
+  }
+  const LogMemoryUsage& usage = context_.memory_budget.get_usage();
+  if (needs_member_copy_ || log_.get_applied_byte_count() < kMinSpilledEntrySize ||
+      usage.applied_byte_count <=
+          context_.memory_budget.get_retention_limit() / 8 * 5 + usage.pinned_byte_count ||
+      (!catch_up_tracker_.has_member_index() && !primary_->has_absent_member())) {
+    return;
+  }
+  open_spill().start_write(log_.get_applied_byte_count());
+  catch_up_tracker_.set_member_index(replicated_index_ + 1);
 }
 
 void ShardReplica::trim_log() {
+  if (primary_ != nullptr) spill_log_for_members();
   const LogMemoryUsage& usage = context_.memory_budget.get_usage();
   LogIndex max_index = log_.get_applied_index();
   if (const std::optional<LogIndex> needed_index = catch_up_tracker_.find_needed_index()) {
@@ -437,6 +475,7 @@ void ShardReplica::trim_log() {
       is_over_retention_limit() ||
       (usage.pinned_byte_count / 2 > context_.memory_budget.get_catch_up_limit() &&
        get_pinned_byte_count() > 0);
+  needs_member_copy_ |= is_over_limit && primary_ != nullptr;
   log_.trim_entries(is_over_limit ? max_index : std::min(replicated_index_, max_index));
 }
 

@@ -118,6 +118,7 @@ class ShardReplica final : public Replica {
   ShardLog& get_log() { return log_; }
   [[nodiscard]] LogIndex get_applied_index() const override { return log_.get_applied_index(); }
   [[nodiscard]] LogIndex get_replicated_index() const override { return replicated_index_; }
+  [[nodiscard]] Epoch get_predecessor_epoch() const override;
   CatchUpTracker& get_catch_up_tracker() { return catch_up_tracker_; }
   ShardStateMachine& get_state_machine() { return *state_machine_; }
   ShardPrimary* get_primary() { return primary_.get(); }
@@ -144,6 +145,9 @@ class ShardReplica final : public Replica {
   void trim_log();
   // Moves entries that receivers need to a file, once they use half of their memory.
   void spill_log();
+  // The same for the entries that an absent member lacks.
+  void spill_log_for_members();
+  LogSpill& open_spill();
   std::string encode_checkpoint();
   void store_checkpoint(std::string_view encoded);
   Task<> restore_checkpoint(proto::ReplicaCheckpoint checkpoint);
@@ -168,6 +172,8 @@ class ShardReplica final : public Replica {
   LogIndex replicated_index_ = 0;
   // Since when `replicated_index_` has been unchanged and below the applied index, on a primary.
   std::optional<TimePoint> stall_start_time_;
+  // A member lacks an entry that neither the log nor its LogSpill has.
+  bool needs_member_copy_ = false;
   uint64_t record_sequence_ = 0;
   uint64_t unsynced_entry_count_ = 0;
   uint64_t request_count_ = 0;

@@ -10,6 +10,12 @@ namespace {
 // Leaves room above every timestamp for the ceilings of later primaries.
 constexpr Timestamp kMaxServedTimestamp = kMaxTimestamp / 2;
 
+// A worker stores one ceiling for all of its peers. They ask for equal values, so it syncs once per
+// step instead of once per peer.
+Timestamp compute_next_ceiling(Timestamp timestamp) {
+  return timestamp - timestamp % (kCeilingStep - kCeilingHeadroom) + kCeilingStep;
+}
+
 }  // namespace
 
 void TimestampCeiling::request_ceiling(Timestamp ceiling) {
@@ -40,13 +46,14 @@ void TimestampCeiling::use_ceiling(Timestamp timestamp, TimePoint now) {
   }
   if (timestamp <= requested_ceiling_) return;
   TESSERA_CHECK(timestamp <= kMaxServedTimestamp, "lease requested for timestamp {}", timestamp);
-  request_ceiling(timestamp + kCeilingStep);
+  request_ceiling(compute_next_ceiling(timestamp));
 }
 
 void TimestampCeiling::handle_tick(TimePoint now) {
   if (is_idle(now)) return;
   const Timestamp timestamp = std::max(highest_used_timestamp_, clock_.generate_timestamp());
-  if (timestamp + kCeilingHeadroom > requested_ceiling_) request_ceiling(timestamp + kCeilingStep);
+  if (timestamp + kCeilingHeadroom > requested_ceiling_)
+    request_ceiling(compute_next_ceiling(timestamp));
 }
 
 }  // namespace tessera

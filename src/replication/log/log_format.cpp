@@ -22,8 +22,9 @@ constexpr uint32_t kFrameMagic = 0x474F4C54;  // "TLOG"
 // Releases 0.1 and 0.2 have version 1, and releases 0.3 and 0.4 version 2, with the same layout.
 // They must not write upgraded data, and would misread a joint membership. Release 0.5 has version
 // 3, and would ignore the descriptors' marks for the repair after an abandonment.
+// Releases 0.6 to 0.8 have version 4, and would lose the pending versions of a spill.
 constexpr uint32_t kMinLogFormatVersion = 1;
-constexpr uint32_t kLogFormatVersion = 4;
+constexpr uint32_t kLogFormatVersion = 5;
 
 struct FrameHeader {
   uint32_t magic = kFrameMagic;

@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kBlockSize = size_t{1} << 20;
 // Each receiver uses one block at a time.
 constexpr size_t kMaxCachedBlockCount = 4;
+constexpr size_t kMaxMemberBlockCount = 1024;
 // The worker empties this directory at its start.
 constexpr const char* kDirectory = "spill";
 // The file leaves this much free space in addition to its own size.
@@ -21,10 +22,11 @@ constexpr uint64_t kMinFreeByteCount = uint64_t{1} << 30;
 
 }  // namespace
 
-LogSpill::LogSpill(EventLoop& loop, FileSystem& file_system, ShardId shard_id, ShardLog& log,
-                   Callback on_read)
+LogSpill::LogSpill(EventLoop& loop, FileSystem& file_system, MvccStore& store, ShardId shard_id,
+                   ShardLog& log, Callback on_read)
     : loop_(loop),
       file_system_(file_system),
+      store_(store),
       shard_id_(shard_id),
       log_(log),
       on_read_(std::move(on_read)),
@@ -71,6 +73,11 @@ Task<> LogSpill::write_blocks(std::shared_ptr<LogSpill> /*self*/, size_t byte_co
     file_size_ += block.byte_count;
     last_index_ = index;
   }
+  if (file_size_ > shard_size_ && !is_oversized_) {
+    std::vector<ShardId> shard_ids{shard_id_};
+    shard_size_ = (co_await store_.estimate_shard_sizes(std::move(shard_ids), {})).front();
+  }
+  is_oversized_ = file_size_ > shard_size_ || blocks_.size() > kMaxMemberBlockCount;
   is_writing_ = false;
   if (is_closed_) close_file();
 }

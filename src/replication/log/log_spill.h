@@ -7,18 +7,19 @@
 #include "replication/log/shard_log.h"
 #include "runtime/event_loop.h"
 #include "runtime/file_system.h"
+#include "storage/mvcc_store.h"
 
 namespace tessera {
 
 // A temporary file with consecutive applied entries of a ShardLog, which can then trim them while a
-// receiver still needs them. It is not durable: losing it only makes the receiver copy the shard
-// again. Create it with std::make_shared, because its file operations keep it alive.
+// receiver or member still needs them. It is not durable: losing it only makes the receiver copy
+// the shard again. Create it with std::make_shared, because its file operations keep it alive.
 class LogSpill : public std::enable_shared_from_this<LogSpill> {
  public:
   // The first entry will be the one after the current base of `log`. `on_read` runs when a read has
   // ended, also after a failure.
-  LogSpill(EventLoop& loop, FileSystem& file_system, ShardId shard_id, ShardLog& log,
-           Callback on_read);
+  LogSpill(EventLoop& loop, FileSystem& file_system, MvccStore& store, ShardId shard_id,
+           ShardLog& log, Callback on_read);
 
   [[nodiscard]] LogIndex get_base_index() const { return epochs_.begin()->first; }
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
@@ -34,6 +35,10 @@ class LogSpill : public std::enable_shared_from_this<LogSpill> {
   [[nodiscard]] bool is_usable() const {
     return !is_closed_ && last_index_ >= log_.get_base_index();
   }
+
+  [[nodiscard]] uint64_t get_file_size() const { return file_size_; }
+  // True once a copy of the shard would be smaller, or the index of the file is large.
+  [[nodiscard]] bool is_oversized() const { return is_oversized_; }
 
   // Appends about `byte_count` of the next applied entries, unless a write is running or has
   // failed.
@@ -65,11 +70,15 @@ class LogSpill : public std::enable_shared_from_this<LogSpill> {
 
   EventLoop& loop_;
   FileSystem& file_system_;
+  MvccStore& store_;
   const ShardId shard_id_;
   ShardLog& log_;
   Callback on_read_;
   std::shared_ptr<File> file_;
   uint64_t file_size_ = 0;
+  // The last estimate.
+  uint64_t shard_size_ = 0;
+  bool is_oversized_ = false;
   LogIndex last_index_;
   // These three are by their first index.
   std::map<LogIndex, Epoch> epochs_;

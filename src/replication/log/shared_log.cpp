@@ -6,6 +6,7 @@
 
 #include "common/corruption_error.h"
 #include "common/metrics.h"
+#include "runtime/core_binding.h"
 
 namespace tessera {
 namespace {
@@ -87,6 +88,7 @@ void SharedLog::write_batches() {
       });
     }
     body_parts.clear();
+    prefer_unclaimed_cores();
 
     lock.lock();
     start_maintenance(result);

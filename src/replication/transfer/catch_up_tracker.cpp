@@ -78,7 +78,14 @@ void CatchUpTracker::record_match(NodeId node_id, LogIndex match_index, bool is_
 
 void CatchUpTracker::remove_receiver(NodeId node_id) {
   receivers_.erase(node_id);
-  if (receivers_.empty()) set_spill(nullptr);
+  if (receivers_.empty()) close_unused_spill();
+}
+
+void CatchUpTracker::close_unused_spill() {
+  std::optional<LogIndex> needed_index = find_needed_index();
+  if (member_index_) needed_index = std::min(*member_index_, needed_index.value_or(*member_index_));
+  if (!needed_index || find_spill() == nullptr || spill_->ends_before(*needed_index))
+    set_spill(nullptr);
 }
 
 void CatchUpTracker::set_spill(std::shared_ptr<LogSpill> spill) {
@@ -114,9 +121,7 @@ void CatchUpTracker::handle_tick(TimePoint now, size_t free_byte_count,
     return entry.second.progress_time < now - kProgressTimeout ||
            entry.second.needed_index < get_base_index();
   });
-  const std::optional<LogIndex> needed_index = find_needed_index();
-  if (!needed_index || find_spill() == nullptr || spill_->ends_before(*needed_index))
-    set_spill(nullptr);
+  close_unused_spill();
   double rate_limit = kMaxRateLimit;
   for (const auto& [node_id, receiver] : receivers_) {
     if (!is_move_target(node_id)) continue;

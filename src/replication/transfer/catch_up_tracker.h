@@ -37,6 +37,7 @@ class CatchUpTracker {
   void remove_all_receivers() {
     receivers_.clear();
     copied_byte_counts_.clear();
+    member_index_.reset();
     set_spill(nullptr);
   }
   // Removes the replicas without progress, and recomputes the limit. The backlog may grow by
@@ -48,6 +49,12 @@ class CatchUpTracker {
   [[nodiscard]] LogSpill* find_spill() const {
     return spill_ && spill_->is_usable() ? spill_.get() : nullptr;
   }
+  // Keeps that file while it has entries from `index` on, which a member lacks.
+  void set_member_index(std::optional<LogIndex> index) {
+    member_index_ = index;
+    close_unused_spill();
+  }
+  [[nodiscard]] bool has_member_index() const { return member_index_.has_value(); }
   // Closes the previous file. `spill` can be null.
   void set_spill(std::shared_ptr<LogSpill> spill);
   // Like ShardLog::get_base_index and get_epoch, but these include the entries of the file.
@@ -88,12 +95,14 @@ class CatchUpTracker {
     double rate_limit = 0;
   };
 
+  void close_unused_spill();
   static double compute_speed(Position start, LogIndex match_index, TimePoint now);
   [[nodiscard]] double compute_rate_limit(const Receiver& receiver, TimePoint now,
                                           size_t free_byte_count) const;
 
   const ShardLog& log_;
   std::shared_ptr<LogSpill> spill_;
+  std::optional<LogIndex> member_index_;
   std::map<NodeId, Receiver> receivers_;
   std::map<NodeId, uint64_t> copied_byte_counts_;
   // The average time between two entries that the limit allows, or 0.

@@ -8,6 +8,7 @@
 #include "common/metrics.h"
 #include "replication/consensus/shard_replica.h"
 #include "replication/protocol_constants.h"
+#include "runtime/background_throttle.h"
 #include "runtime/disk_space_wait.h"
 #include "runtime/task_group.h"
 #include "storage/import_id.h"
@@ -17,7 +18,10 @@ namespace {
 
 // An export duplicates the shard's buffered writes in memory, unless they are this much of all.
 constexpr double kMinFlushedShare = 0.25;
-constexpr size_t kMaxConcurrentImports = 4;
+constexpr size_t kMaxConcurrentImports = 8;
+// While requests wait for CPU time, an export uses at least this share of a core.
+constexpr double kMinExportShare = 0.1;
+constexpr Duration kMaxExportPause = 100ms;
 constexpr size_t kStatePartSize = size_t{1} << 20;
 // An export keeps table files on the disk.
 constexpr Duration kExportIdleTimeout = 60s;
@@ -119,7 +123,6 @@ Task<std::optional<ImportedShard>> ShardCopier::import_shard(PeerLink& source,
       .Increment();
   const ShardId shard_id = replica.get_shard_id();
   proto::ShardCopyRequest request;
-  request.set_version(kReplicationProtocolVersion);
   request.set_sender_id(view_.get_local_node_id());
   request.set_receiver_id(source.get_node_id());
   request.set_receiver_incarnation(source.get_incarnation());
@@ -214,7 +217,14 @@ Task<> ShardCopier::send_parts(ShardReplica& replica, Export& shard_export) {
   proto::ShardCopyResponse sent_part;
   uint64_t part_index = 0;
   for (; !sent_part.is_finished(); ++part_index) {
+    const TimePoint start_time = loop_.get_time();
     proto::ShardCopyResponse part = co_await read_part(shard_export);
+    const double share = std::max(kMinExportShare, get_background_share(loop_.get_time()));
+    if (share < 1) {
+      co_await loop_.sleep_for(std::min(
+          kMaxExportPause,
+          std::chrono::duration_cast<Duration>((loop_.get_time() - start_time) * (1 / share - 1))));
+    }
     co_await rate_limiter_.acquire_bytes(loop_, part.chunk().size());
     if (!co_await wait_for_request(shard_export, part_index, sent_part, kExportIdleTimeout)) {
       co_return;

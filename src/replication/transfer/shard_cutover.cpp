@@ -65,8 +65,7 @@ Duration ShardCutover::choose_drain_timeout(TimePoint now, Duration elapsed) con
 }
 
 bool ShardCutover::allows_migration() const {
-  return drain_timeout_ >= kMinMigratingDrainTimeout && !must_abort_session_locks_ &&
-         (is_failback_ || replica_.get_state_machine().has_session_locks());
+  return drain_timeout_ >= kMinMigratingDrainTimeout && !must_abort_session_locks_;
 }
 
 // A transaction that has been open for longer than the timeout is unlikely to end within it, unless

@@ -14,8 +14,9 @@ class ShardReplica;
 // Safety never depends on it: the target's takeover is that of a failover.
 //
 // Writers pause during an attempt, so it has a timeout. That is short at first and grows, for
-// applications with longer transactions. In the end, the unprepared transactions are aborted,
-// except in a failback, which migrates them or makes its attempts rare.
+// applications with longer transactions. Later attempts migrate the open transactions. If that
+// stays impossible, the unprepared ones are aborted, except in a failback, whose attempts become
+// rare.
 class ShardCutover {
  public:
   // The shard must be serving as long as this object exists.

@@ -1,10 +1,12 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/linguistic_order.h"
 #include "sql/binder/window_binder.h"
 #include "sql/functions/internal_functions.h"
 #include "types/array.h"
@@ -52,9 +54,21 @@ void validate_call_form(const ast::Expression& call, const AggregateFunction& fu
 
 // Returns the argument of kRunAggregate. `fields` starts with the aggregate's arguments, and
 // receives the keys that are not among them.
-ExpressionPtr encode_sort_keys(const ast::AggregateClauses& clauses, const ExpressionList& keys,
-                               ExpressionList& fields) {
+ExpressionPtr encode_sort_keys(ExpressionBuilder& builder, const ast::AggregateClauses& clauses,
+                               const ExpressionList& keys, ExpressionList& fields) {
   ArrayBuilder sort_keys;
+  const size_t argument_count = fields.size();
+  // Returns the index of the field whose bytes have the order of `key`, which is at `index`.
+  const auto add_ordered_field = [&](const ExpressionPtr& key, int64_t index) {
+    if (!find_linguistic_order(builder, key->type)) return index;
+    if (key->volatility == Volatility::kVolatile) {
+      throw SqlError(
+          SqlState::kFeatureNotSupported,
+          "a volatile sort key with a linguistic collation is not supported in an aggregate");
+    }
+    fields.push_back(build_sort_key(builder, key, key->type));
+    return std::ssize(fields) - 1;
+  };
   for (size_t index = 0; index < keys.size(); ++index) {
     require_comparable_type(keys[index]->type.id);
     const auto match = absl::c_find_if(fields, [&](const ExpressionPtr& field) {
@@ -69,19 +83,23 @@ ExpressionPtr encode_sort_keys(const ast::AggregateClauses& clauses, const Expre
              (is_relabeled && are_expressions_equal(*field->children[0], *keys[index]));
     });
     const ast::SortItem& item = clauses.order_by[index];
-    sort_keys.append_element(Value::from_integer(
-        encode_aggregate_sort_key(match - fields.begin(), item.is_descending, item.nulls_first)));
-    if (match != fields.end()) continue;
-    if (clauses.is_distinct) {
+    const int64_t field_index = match - fields.begin();
+    if (match == fields.end() && clauses.is_distinct) {
       throw_at_position(
           item.expression.position, SqlState::kInvalidColumnReference,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    fields.push_back(keys[index]);
+    if (match == fields.end()) fields.push_back(keys[index]);
+    sort_keys.append_element(Value::from_integer(encode_aggregate_sort_key(
+        add_ordered_field(keys[index], field_index), item.is_descending, item.nulls_first)));
   }
   // PostgreSQL removes duplicates by sorting.
-  for (int64_t index = 0; clauses.is_distinct && index < std::ssize(fields); ++index) {
-    sort_keys.append_element(Value::from_integer(encode_aggregate_sort_key(index, false, false)));
+  for (int64_t index = 0; clauses.is_distinct && std::cmp_less(index, argument_count); ++index) {
+    const int64_t field_index = is_collatable_type(fields[index]->type.id)
+                                    ? add_ordered_field(fields[index], index)
+                                    : index;
+    sort_keys.append_element(
+        Value::from_integer(encode_aggregate_sort_key(field_index, false, false)));
   }
   return make_constant(sort_keys.build_array(), TypeId::kInt4Array);
 }
@@ -203,6 +221,13 @@ ExpressionPtr ExpressionBinder::bind_aggregate_call(
     aggregate.filter = ExpressionBinder(state_, scope_, {.name = "FILTER"})
                            .bind_condition(*clauses.filter, "FILTER");
   }
+  if ((call.text == "min" || call.text == "max") && find_linguistic_order(builder_, result_type)) {
+    return build_extreme(builder_, std::move(arguments), result_type,
+                         [&](ExpressionList values, DataType type) {
+                           aggregate.arguments = std::move(values);
+                           return add_call(std::move(aggregate), type);
+                         });
+  }
   if (function.finalize_rows == nullptr && keys.empty() &&
       !(clauses.is_distinct && function.depends_on_order)) {
     aggregate.arguments = std::move(arguments);
@@ -215,7 +240,7 @@ ExpressionPtr ExpressionBinder::bind_aggregate_call(
     keys = fields = {arguments.back()};
     arguments.pop_back();
   }
-  ExpressionPtr sort_keys = encode_sort_keys(clauses, keys, fields);
+  ExpressionPtr sort_keys = encode_sort_keys(builder_, clauses, keys, fields);
   aggregate.arguments = {builder_.build_record(std::move(fields))};
   const ResolvedFunction collector = resolve_function("array_agg", list_types(aggregate.arguments));
   aggregate.function = collector.aggregate;

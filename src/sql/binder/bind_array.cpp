@@ -3,6 +3,8 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/linguistic_order.h"
+#include "sql/binder/row_address.h"
 #include "sql/functions/internal_functions.h"
 #include "types/array.h"
 
@@ -76,6 +78,50 @@ ExpressionPtr build_subscript(ExpressionBuilder& builder, ExpressionPtr containe
   }
   return builder.build_internal_call(kGetArrayElement, resolve_domain(element_type, type.typmod),
                                      std::move(arguments));
+}
+
+ExpressionPtr build_array_comparison(ExpressionBuilder& builder, const ast::Expression& comparison,
+                                     ExpressionList operands) {
+  const TypeId array_type = operands[1]->type.id;
+  if (array_type != TypeId::kUnknown && !is_array_type(array_type)) {
+    throw SqlError(SqlState::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
+  }
+  builder.adapt_lsn_to_array(operands[0], operands[1]);
+  const ResolvedFunction function =
+      resolve_operator(comparison.text, operands[0]->type.id,
+                       array_type == TypeId::kUnknown ? array_type : get_element_type(array_type));
+  if (function.result_type != TypeId::kBool) {
+    throw SqlError(SqlState::kWrongObjectType,
+                   "op ANY/ALL (array) requires operator to yield boolean");
+  }
+  const TypeId types[] = {function.argument_types[0], get_array_type(function.argument_types[1])};
+  builder.coerce_comparison_operands(operands, types);
+  const bool is_all = comparison.integer != 0;
+  ExpressionList conjuncts;
+  if (function.scalar->comparison == ComparisonKind::kEqual && !is_all) {
+    if (ExpressionList keys = derive_key_operands(operands[0], operands[1]); !keys.empty())
+      conjuncts.push_back(build_array_comparison(builder, comparison, std::move(keys)));
+  }
+  const auto add_key_test = [&](ExpressionPtr test) {
+    conjuncts.push_back(std::move(test));
+    return make_conjunction(std::move(conjuncts));
+  };
+  // The planner knows more about an IN list, such as that it selects one shard.
+  if (function.scalar->comparison ==
+      (is_all ? ComparisonKind::kNotEqual : ComparisonKind::kEqual)) {
+    if (ExpressionList children = list_known_elements(*operands[1]); !children.empty()) {
+      children.insert(children.begin(), operands[0]);
+      return add_key_test(negate_if(
+          is_all, make_expression(ExpressionKind::kInList, TypeId::kBool, std::move(children))));
+    }
+  }
+  const ScalarFunction& scalar = select_collated_function(
+      builder, convert_array_operands(builder, *function.scalar, operands), operands);
+  return add_key_test(make_expression({.kind = ExpressionKind::kArrayComparison,
+                                       .type = TypeId::kBool,
+                                       .index = is_all,
+                                       .children = std::move(operands),
+                                       .function = &scalar}));
 }
 
 }  // namespace
@@ -209,37 +255,7 @@ ExpressionPtr ExpressionBinder::bind_subscript_assignment(const ast::Expression&
 }
 
 ExpressionPtr ExpressionBinder::bind_array_comparison(const ast::Expression& comparison) {
-  ExpressionList operands = bind_expressions(comparison.arguments);
-  const TypeId array_type = operands[1]->type.id;
-  if (array_type != TypeId::kUnknown && !is_array_type(array_type)) {
-    throw SqlError(SqlState::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
-  }
-  builder_.adapt_lsn_to_array(operands[0], operands[1]);
-  const ResolvedFunction function =
-      resolve_operator(comparison.text, operands[0]->type.id,
-                       array_type == TypeId::kUnknown ? array_type : get_element_type(array_type));
-  if (function.result_type != TypeId::kBool) {
-    throw SqlError(SqlState::kWrongObjectType,
-                   "op ANY/ALL (array) requires operator to yield boolean");
-  }
-  const TypeId types[] = {function.argument_types[0], get_array_type(function.argument_types[1])};
-  builder_.coerce_comparison_operands(operands, types);
-  const bool is_all = comparison.integer != 0;
-  // The planner knows more about an IN list, such as that it selects one shard.
-  if (function.scalar->comparison ==
-      (is_all ? ComparisonKind::kNotEqual : ComparisonKind::kEqual)) {
-    if (ExpressionList children = list_known_elements(*operands[1]); !children.empty()) {
-      children.insert(children.begin(), operands[0]);
-      return negate_if(
-          is_all, make_expression(ExpressionKind::kInList, TypeId::kBool, std::move(children)));
-    }
-  }
-  const ScalarFunction& scalar = select_collated_function(builder_, *function.scalar, operands);
-  return make_expression({.kind = ExpressionKind::kArrayComparison,
-                          .type = TypeId::kBool,
-                          .index = is_all,
-                          .children = std::move(operands),
-                          .function = &scalar});
+  return build_array_comparison(builder_, comparison, bind_expressions(comparison.arguments));
 }
 
 }  // namespace tessera

@@ -1,8 +1,8 @@
 #include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 
-#include <absl/strings/ascii.h>
 #include "catalog/entry_types.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/errors.h"
@@ -10,7 +10,9 @@
 #include "sql/binder/routine_resolution.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/window_binder.h"
+#include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
+#include "sql/functions/search/search_mapping.h"
 #include "sql/plan/stored_text.h"
 #include "types/oid_alias.h"
 
@@ -108,6 +110,31 @@ ExpressionList list_default_arguments(const FunctionSignature& function) {
   return arguments;
 }
 
+// Returns the call of a session function that reads the catalog for another function.
+ast::Expression make_lookup_call(std::string_view name, const ast::Expression& argument) {
+  return {.kind = Syntax::kFunction,
+          .position = argument.position,
+          .text = std::string(name),
+          .arguments = {argument}};
+}
+
+// Returns the literal in the first argument of a text search function, unless that names a built-in
+// configuration. The caller checks whether the overload takes a configuration.
+const ast::Expression* find_configuration_name(const ast::Expression& call) {
+  const auto takes_configuration = [&](const ScalarFunction& function) {
+    return function.argument_types.size() == call.arguments.size() &&
+           function.argument_types[0] == TypeId::kRegconfig;
+  };
+  if (call.arguments.size() < 2 ||
+      std::ranges::none_of(get_function_overloads(call.text), takes_configuration))
+    return nullptr;
+  const ast::Expression* name = call.arguments.data();
+  if (name->kind == Syntax::kCast && name->type->name == "regconfig") name = name->arguments.data();
+  const bool is_name =
+      name->kind == Syntax::kString && !absl::c_all_of(name->text, absl::ascii_isdigit);
+  return is_name && find_language(name->text) == nullptr ? name : nullptr;
+}
+
 }  // namespace
 
 ExpressionPtr ExpressionBinder::bind_function(const ast::Expression& call) {
@@ -174,6 +201,18 @@ ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& cal
                      [&](const auto& function) { return function.name == call.text; })) {
     return bind_session_function(call);
   }
+  if (call.text == "aclexplode" && call.arguments.size() == 1 &&
+      call.arguments[0].text != kAclResolverName) {
+    ast::Expression resolved = call;
+    resolved.arguments = {make_lookup_call(kAclResolverName, call.arguments[0])};
+    return bind_builtin_function(resolved);
+  }
+  const ast::Expression* configuration_name = find_configuration_name(call);
+  if (configuration_name != nullptr && configuration_name != call.arguments.data()) {
+    ast::Expression plain_call = call;
+    plain_call.arguments[0] = *configuration_name;
+    return bind_builtin_function(plain_call);
+  }
   ExpressionList arguments = bind_builtin_arguments(call);
   if (call.integer > 0 && std::cmp_less_equal(call.integer, call.arguments.size()))
     builder_.unify_types(std::span(arguments).first(call.arguments.size()).last(call.integer),
@@ -190,6 +229,19 @@ ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& cal
     if (ExpressionPtr field = find_field(call, arguments[0])) return field;
   }
   ResolvedFunction function = resolve_function(call.text, list_types(arguments));
+  if (configuration_name != nullptr && function.argument_types[0] == TypeId::kRegconfig) {
+    // No stored object depends on a configuration, and workers cannot look one up.
+    if (!rules_.allows_subqueries || state_.view_recorder != nullptr) {
+      throw SqlError(
+          SqlState::kFeatureNotSupported,
+          R"(text search configuration "{}" is not built in, which is not supported in a definition)",
+          configuration_name->text);
+    }
+    Expression mapping =
+        *bind_expression(make_lookup_call(kSearchMappingFunctionName, *configuration_name));
+    mapping.type = TypeId::kRegconfig;
+    arguments[0] = make_expression(std::move(mapping));
+  }
   if (function.result_type == TypeId::kRecord) {
     if (rules_.record_type == TypeId::kRecord) throw make_untyped_record_error(rules_);
     function.result_type = std::exchange(rules_.record_type, TypeId::kRecord);
@@ -226,6 +278,12 @@ ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& cal
   if (find_named_type(described_type) != TypeId::kNone && can_resolve_type)
     return builder_.coerce(builder_.coerce(std::move(result), TypeId::kOid), TypeId::kRegtype);
   if (!returns_set) return result;
+  for (const SessionFunctionDefinition& source : state_.context.session_functions) {
+    if (source.name.starts_with(kCatalogSetPrefix) &&
+        source.name.substr(kCatalogSetPrefix.size()) == call.text &&
+        result->kind == ExpressionKind::kCall)
+      result = make_session_call(source, result->children);
+  }
   return set_domain(add_set_returning_call({call.text, {std::move(result)}}, function.result_type),
                     domain);
 }

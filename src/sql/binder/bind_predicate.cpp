@@ -42,8 +42,9 @@ ExpressionPtr compare_fields_once(ExpressionBuilder& builder, const Expression& 
   ExpressionPtr result =
       mark_runtime_result(make_call(*comparison.function, fields, TypeId::kBool));
   if (tie_result) {
-    result = make_expression(ExpressionKind::kCase, TypeId::kBool,
-                             {builder.build_operator("=", fields), std::move(tie_result), result});
+    result = make_expression(
+        ExpressionKind::kCase, TypeId::kBool,
+        {builder.build_operator("=", {fields[0], fields[1]}), std::move(tie_result), result});
   }
   return make_expression(ExpressionKind::kLet, TypeId::kBool, {pair, result});
 }

@@ -1,5 +1,6 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/row_address.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/session_independence.h"
 #include "sql/binder/side_effects.h"
@@ -28,6 +29,7 @@ class SubqueryBuilder {
         session_call_count_(state.session_calls.size()),
         earlier_accesses_(state.session_accesses),
         locking_clause_count_(state.locking_clause_count),
+        nonblocking_clause_count_(state.nonblocking_clause_count),
         subquery_count_(state.subqueries.size()),
         correlation_{.variable_count = state.variable_count, .is_expression = true},
         scope_(&outer_scope, &correlation_) {}
@@ -38,6 +40,18 @@ class SubqueryBuilder {
   }
   [[nodiscard]] bool takes_locks() const {
     return state_.locking_clause_count != locking_clause_count_;
+  }
+  // Whether the result can depend on the locks that others hold when it runs. A WITH query that it
+  // reads can contain any earlier locking clause.
+  [[nodiscard]] bool can_observe_locks() const {
+    const bool includes_earlier_clauses =
+        state_.cte_references.size() != cte_reference_count_ && state_.conflict_clause == nullptr;
+    return state_.nonblocking_clause_count >
+           (includes_earlier_clauses ? 0 : nonblocking_clause_count_);
+  }
+  // Whether an earlier part of the statement has a blocking lock or a call that can wait.
+  [[nodiscard]] bool follows_waits() const {
+    return locking_clause_count_ > nonblocking_clause_count_ || side_effect_count_ > 0;
   }
   // A WITH query that it reads can contain any earlier call.
   [[nodiscard]] bool can_have_side_effects() const {
@@ -87,6 +101,8 @@ class SubqueryBuilder {
     auto* const conflict_clause = std::exchange(state_.conflict_clause, nullptr);
     BoundSelect select = bind_select(state_, syntax_, &scope_);
     state_.conflict_clause = conflict_clause;
+    for (ResultColumn& column : select.columns)
+      column.type.collation = make_implicit(column.type.collation);
     return select;
   }
 
@@ -155,6 +171,7 @@ class SubqueryBuilder {
   size_t session_call_count_;
   SessionAccesses earlier_accesses_;
   size_t locking_clause_count_;
+  size_t nonblocking_clause_count_;
   size_t subquery_count_;
   bool is_deferred_ = false;
   bool follows_input_rows_ = false;
@@ -284,8 +301,12 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   }
   const bool is_comparison =
       expression.kind == Syntax::kInSubquery || expression.kind == Syntax::kQuantifiedSubquery;
+  // PostgreSQL computes the assignments of an UPDATE before it waits for the row.
+  const bool precedes_row_lock =
+      rules_.name == "UPDATE" && state_.conflict_clause == nullptr && !subquery.follows_waits();
   // An unconditional subquery in WHERE runs first, because its result selects shards and keys.
   const bool is_deferred = (is_conditional && subquery.takes_locks()) ||
+                           (subquery.can_observe_locks() && is_lazy && !precedes_row_lock) ||
                            (subquery.can_have_side_effects() && is_lazy) ||
                            ((is_in_lazy_subquery || !is_initial_clause(rules_.name)) &&
                             subquery.check_session_dependency(is_lazy || is_in_lazy_subquery) &&
@@ -398,12 +419,21 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
   const auto* operation = std::get_if<std::unique_ptr<BoundSetOperation>>(&select.source);
   const bool is_simple_union_all = expression.subquery->set_operation && operation != nullptr &&
                                    (*operation)->is_simple_union_all;
-  const uint32_t index =
-      subquery.add_subquery(Subquery::Kind::kIn, project_select(std::move(select), {operands[1]}));
-  state_.subqueries[index].is_joinable |= is_joinable;
-  state_.subqueries[index].is_simple_union_all = is_simple_union_all;
-  return negate_if(expression.is_negated, make_expression(ExpressionKind::kInSubquery,
-                                                          TypeId::kBool, {operands[0]}, index));
+  const auto add_test = [&](BoundSelect rows, const ExpressionList& sides) {
+    const uint32_t index =
+        subquery.add_subquery(Subquery::Kind::kIn, project_select(std::move(rows), {sides[1]}));
+    state_.subqueries[index].is_joinable |= is_joinable;
+    state_.subqueries[index].is_simple_union_all = is_simple_union_all;
+    return make_expression(ExpressionKind::kInSubquery, TypeId::kBool, {sides[0]}, index);
+  };
+  const ExpressionList keys = derive_key_operands(operands[0], operands[1]);
+  if (keys.empty() || expression.is_negated)
+    return negate_if(expression.is_negated, add_test(std::move(select), operands));
+  // The two tests share one run of the subquery.
+  const auto scan = std::get<CteScanNode>(materialize_select(state_, std::move(select)));
+  ++state_.ctes[scan.cte_index].reference_count;
+  const auto read_addresses = [&] { return project_source(scan, {operands[1]}); };
+  return make_conjunction({add_test(read_addresses(), keys), add_test(read_addresses(), operands)});
 }
 
 ExpressionPtr ExpressionBinder::compare_with_subquery(const ast::Expression& expression,

@@ -6,6 +6,8 @@
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/stored_calls.h"
+#include "sql/binder/stored_text_writer.h"
+#include "sql/binder/type_binder.h"
 #include "sql/binder/user_aggregates.h"
 #include "sql/parser/extension_list.h"
 #include "sql/plan/constant_operands.h"
@@ -76,6 +78,16 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
   return routines;
 }
 
+bool is_type_name_call(const BindingContext& context, const ast::Expression& call) {
+  const auto is_named_type = [&](const auto& entry) {
+    return entry && entry->kind == RelationKind::kType && entry->name == call.text &&
+           !is_composite_type(entry->get_defined_type());
+  };
+  return call.arguments.size() == 1 && call.call == nullptr &&
+         std::ranges::any_of(context.tables, is_named_type) &&
+         !is_builtin_function_name(context.session_functions, call.text);
+}
+
 // The parent of a query's scope has the names of its WITH clause.
 bool is_in_subquery(const StatementState& state, const Scope& scope) {
   return !state.expanding_views.empty() ||
@@ -86,6 +98,14 @@ bool is_in_subquery(const StatementState& state, const Scope& scope) {
 
 ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& call) {
   const RoutineVector candidates = list_candidate_routines(state_, call);
+  // Among stored texts, only StoredTextWriter::write_expression replaces a function-style cast.
+  const bool allows_cast = rules_.allows_subqueries || rules_.name == "DEFAULT expression" ||
+                           rules_.name == "check constraint" || rules_.name == "EXECUTE parameter";
+  if (candidates.empty() && is_type_name_call(state_.context, call) && allows_cast &&
+      state_.view_recorder == nullptr && state_.find_text_owner() == nullptr) {
+    state_.last_called_function = nullptr;
+    return bind_cast(convert_call_to_cast(call));
+  }
   if (candidates.empty() && (call.qualifier.empty() || is_extension_object(call.text)))
     return nullptr;
   std::exception_ptr builtin_error;
@@ -149,8 +169,8 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
     throw SqlError(SqlState::kFeatureNotSupported, "function {} is not supported in this {}",
                    function.name, rules_.name)
         .with_detail(
-            "Its body can have only assignments, IF and RETURN, with built-in functions and "
-            "without queries.");
+            "Its body can have only assignments, IF and RETURN, with built-in functions. A query "
+            "can only aggregate the results of a set-returning function.");
   }
   // A writer computes the key of the old entry again, so it would leave that entry behind.
   if (result && rules_.name.starts_with("index ") &&

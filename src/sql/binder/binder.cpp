@@ -2,6 +2,7 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/merge_binder.h"
 #include "sql/binder/modification_binder.h"
 #include "sql/binder/routine_resolution.h"
 #include "sql/binder/select_binder.h"
@@ -65,6 +66,9 @@ BoundStatement bind_command(StatementState& state, const ast::Statement& stateme
   }
   if (const auto* deletion = std::get_if<ast::DeleteStatement>(&node)) {
     return bind_modification(state, *deletion, outer_scope, bind_delete);
+  }
+  if (const auto* merge = std::get_if<ast::MergeStatement>(&node)) {
+    return bind_modification(state, *merge, outer_scope, bind_merge);
   }
   if (const auto* rejected = std::get_if<ast::RejectedStatement>(&node)) throw rejected->error;
   throw SqlError(SqlState::kFeatureNotSupported, "a utility statement has no plan");

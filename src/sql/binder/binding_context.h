@@ -31,8 +31,13 @@ inline constexpr std::string_view kAliasResolverName = "tessera_resolve_oid_alia
 inline constexpr std::string_view kRowKeyColumnName = "ctid";
 inline constexpr std::string_view kRowShardColumnName = "cmin";
 
+// A session function whose name has this prefix computes the array of results for the built-in
+// set-returning function with the remaining name.
+inline constexpr std::string_view kCatalogSetPrefix = "rows of ";
+
 class StoredExpressionCache;
 struct RelationUse;
+struct RowSecurityRules;
 class StatisticsSource;
 
 inline std::span<const std::string> get_default_search_path() {
@@ -85,6 +90,10 @@ struct BindingContext {
   bool exposes_row_keys = false;
   // The last value of INSERT ... SELECT is the row's key. The table has no primary key.
   bool assigns_row_keys = false;
+  // Null if no policy applies; see row_security.h.
+  const RowSecurityRules* row_security = nullptr;
+  // That of the database. kDefault sorts by bytes.
+  Collation default_collation = Collation::kDefault;
 };
 
 }  // namespace tessera

@@ -98,6 +98,9 @@ struct BoundSelect {
   // The planner sets it if `source` has the order that `grouping`, the windows and DISTINCT
   // need, and must be read no further than their next row requires.
   bool streams_sorted_source = false;
+  // If `source` is a table with row security: the part of `where` that selects the visible rows. No
+  // expression that can reveal a value may be evaluated for the others (planner/row_security.h).
+  ExpressionPtr security_condition{};
 
   [[nodiscard]] bool needs_sort() const { return presorted_key_count < order_by.size(); }
 };
@@ -129,6 +132,18 @@ uint32_t count_source_columns(const BoundSource& source);
 // Returns the inner join of two items that have adjacent columns, without a condition.
 BoundFromItem join_items(BoundFromItem left, BoundFromItem right);
 
+// What the row security policies require of a modification. The expressions are over the table's
+// columns, and are null if no policy applies.
+struct BoundPolicies {
+  // For the rows that UPDATE or DELETE can see.
+  ExpressionPtr filter;
+  // These three are true or raise an error: for an inserted row, for the row that ON CONFLICT has
+  // found, and for the result of an update.
+  ExpressionPtr insert_check;
+  ExpressionPtr conflict_check;
+  ExpressionPtr update_check;
+};
+
 // Also COPY FROM.
 struct BoundInsert {
   std::shared_ptr<const RelationDescriptor> relation;
@@ -139,6 +154,7 @@ struct BoundInsert {
   std::optional<ConflictAction> on_conflict = std::nullopt;
   // Null if it fires none.
   std::shared_ptr<const TriggerSet> triggers{};
+  BoundPolicies policies{};
 };
 
 struct BoundUpdate {
@@ -153,6 +169,10 @@ struct BoundUpdate {
   std::shared_ptr<const TriggerSet> triggers{};
   // If `relation` is a view: its rows, with two NULL columns in place of the row identity.
   std::unique_ptr<BoundSelect> view_rows{};
+  BoundPolicies policies{};
+  // For MERGE: the rows to modify, in place of the table and `from`. `where` is then true or raises
+  // an error.
+  std::optional<WorkTableNode> locked_rows = std::nullopt;
 };
 
 struct BoundDelete {
@@ -163,9 +183,26 @@ struct BoundDelete {
   ExpressionList returning;
   std::shared_ptr<const TriggerSet> triggers{};
   std::unique_ptr<BoundSelect> view_rows{};
+  BoundPolicies policies{};
+  std::optional<WorkTableNode> locked_rows = std::nullopt;
 };
 
-using BoundCommand = std::variant<BoundSelect, BoundInsert, BoundUpdate, BoundDelete>;
+// The planner completes `node`. The modifications read its work table.
+struct BoundMerge {
+  MergeNode node;
+  // Of the target and the source.
+  BoundSource join{};
+  // That of the work table.
+  uint32_t column_count = 0;
+  // Null if it fires none.
+  std::shared_ptr<const TriggerSet> triggers{};
+  std::optional<BoundDelete> deletion{};
+  std::optional<BoundUpdate> update{};
+  std::optional<BoundInsert> insert{};
+};
+
+using BoundCommand =
+    std::variant<BoundSelect, BoundInsert, BoundUpdate, BoundDelete, std::unique_ptr<BoundMerge>>;
 
 struct BoundSubquery {
   Subquery::Kind kind = Subquery::Kind::kScalar;

@@ -1,5 +1,6 @@
 // Conversions to domains and composite types.
 
+#include "sql/binder/collation.h"
 #include "sql/binder/domains.h"
 #include "sql/binder/relation_uses.h"
 #include "sql/binder/stored_calls.h"
@@ -88,8 +89,14 @@ ExpressionPtr ExpressionBuilder::coerce_to_defined_type(ExpressionPtr operand, D
                            std::exchange(context, CastContext::kAssignment));
       if (operand == nullptr) return nullptr;
     }
-    const ExpressionPtr value = try_coerce(std::move(operand), target.get_base_type(), context);
-    return value ? set_domain(check_domain(value, target.domain), target.domain) : nullptr;
+    ExpressionPtr value = try_coerce(std::move(operand), target.get_base_type(), context);
+    if (value == nullptr) return nullptr;
+    value = check_domain(value, target.domain);
+    // The collation of a domain replaces an implicit one.
+    if (const Collation collation = resolve_domain(target.domain).collation;
+        collation != Collation::kDefault && !has_bits(value->type.collation, Collation::kExplicit))
+      value = set_collation(value, collation);
+    return set_domain(std::move(value), target.domain);
   }
   if (is_composite_type(target.id) && is_record_type(operand->type.id) &&
       !is_composite_type(operand->type.id)) {

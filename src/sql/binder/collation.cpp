@@ -2,6 +2,7 @@
 
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
+#include "types/collator.h"
 
 namespace tessera {
 namespace {
@@ -20,18 +21,23 @@ Collation bind_collation(std::string_view name, DataType type) {
     throw SqlError(SqlState::kDatatypeMismatch, "collations are not supported by type {}",
                    format_type_name(type.id));
   }
-  return name == "default" ? Collation::kDefault
-         : name == "POSIX" ? Collation::kPosix
-                           : Collation::kC;
+  if (name == "default") return Collation::kDefault;
+  if (name == "POSIX") return Collation::kPosix;
+  if (name == "C" || name == "ucs_basic") return Collation::kC;
+  constexpr std::string_view kIcuSuffix = "-x-icu";
+  const std::optional<Collation> collation =
+      name.ends_with(kIcuSuffix)
+          ? parse_locale(name.substr(0, name.size() - kIcuSuffix.size()), Collation::kIcu)
+          : parse_locale(name, Collation::kLibc);
+  if (!collation)
+    throw SqlError(SqlState::kFeatureNotSupported, R"(collation "{}" is not supported)", name);
+  if (is_installed(*collation)) return *collation;
+  throw SqlError(SqlState::kUndefinedObject, R"(collation "{}" does not exist)", name);
 }
 
 ExpressionPtr set_call_collation(const ExpressionPtr& result, DataType declared_type,
                                  std::span<const ExpressionPtr> arguments) {
-  const Collation collation = derive_collation(declared_type, arguments).collation;
-  if (result->type.collation == collation) return result;
-  auto copy = std::make_shared<Expression>(*result);
-  copy->type.collation = collation;
-  return copy;
+  return set_collation(result, derive_collation(declared_type, arguments).collation);
 }
 
 DataType apply_type_collation(DataType type) {
@@ -40,26 +46,33 @@ DataType apply_type_collation(DataType type) {
   return type;
 }
 
-std::string_view get_collation_name(Collation collation) {
+std::string get_collation_name(Collation collation) {
+  collation = make_implicit(collation);
+  if (is_linguistic(collation)) return format_linguistic_name(collation);
   return collation == Collation::kPosix ? "POSIX" : has_ascii_letters(collation) ? "C" : "";
 }
 
-Collation make_implicit(Collation collation) {
-  return collation == Collation::kExplicitDefault ? Collation::kDefault
-         : collation == Collation::kExplicitC     ? Collation::kC
-                                                  : collation;
+ExpressionPtr set_collation(const ExpressionPtr& value, Collation collation) {
+  if (value->type.collation == collation) return value;
+  auto result = std::make_shared<Expression>(*value);
+  result->type.collation = collation;
+  return result;
 }
 
 ExpressionPtr apply_collation(const ExpressionPtr& operand, std::string_view name) {
-  auto result = std::make_shared<Expression>(*operand);
-  result->type.collation = has_ascii_letters(bind_collation(name, operand->type))
-                               ? Collation::kExplicitC
-                               : Collation::kExplicitDefault;
-  return result;
+  return set_collation(operand,
+                       add_bits(bind_collation(name, operand->type), Collation::kExplicit));
 }
 
 DataType derive_collation(DataType type, std::span<const ExpressionPtr> operands) {
   for (const ExpressionPtr& operand : operands) type = inherit_collation(type, operand->type);
+  return type;
+}
+
+DataType apply_call_collation(DataType type, std::span<const DataType> parameter_types) {
+  if (type.collation != Collation::kDefault) return type;
+  for (const DataType parameter_type : parameter_types)
+    type = inherit_collation(type, parameter_type);
   return type;
 }
 

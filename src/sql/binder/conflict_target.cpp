@@ -8,6 +8,7 @@
 #include "sql/binder/implication.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/internal_functions.h"
+#include "sql/plan/exclusion_arbiter.h"
 
 namespace tessera {
 namespace {
@@ -20,7 +21,7 @@ uint32_t accept_arbiter(const BoundIndex& index) {
 uint32_t find_constraint_index(const RelationDescriptor& relation, const IndexList& indexes,
                                const std::string& name) {
   for (const BoundIndex& index : indexes) {
-    if (index.descriptor.is_constraint && index.descriptor.name == name)
+    if (index.descriptor.is_constraint && index.descriptor.name == name && !index.storage_numbers)
       return accept_arbiter(index);
   }
   if (std::ranges::count(relation.check_constraints, name, &CheckConstraint::name) > 0 ||
@@ -40,7 +41,8 @@ bool is_subset(const ExpressionList& subset, const ExpressionList& set) {
 }
 
 bool has_unique_keys(const BoundIndex& index, const ExpressionList& keys) {
-  return index.descriptor.is_unique && is_subset(keys, index.keys) && is_subset(index.keys, keys);
+  return index.descriptor.is_unique && !index.descriptor.is_exclusion &&
+         is_subset(keys, index.keys) && is_subset(index.keys, keys);
 }
 
 // Plans do not depend on parameter values. If `condition` selects an index only for certain values,
@@ -76,6 +78,10 @@ ExpressionPtr infer_arbiters(StatementState& state, const Scope& scope,
                              const ast::OnConflictClause& clause, ConflictAction& action) {
   if (!clause.constraint_name.empty()) {
     action.arbiters = {find_constraint_index(relation, indexes, clause.constraint_name)};
+    if (!clause.assignments.empty() && has_exclusion_arbiter(action, indexes)) {
+      throw SqlError(SqlState::kWrongObjectType,
+                     "ON CONFLICT DO UPDATE not supported with exclusion constraints");
+    }
     if (BodyRecorder* body = find_body_recorder(state)) {
       const IndexDescriptor* index = find_index(relation, clause.constraint_name);
       body->key_oids.insert(index != nullptr ? index->oid : relation.primary_key_oid);
@@ -93,8 +99,8 @@ ExpressionPtr infer_arbiters(StatementState& state, const Scope& scope,
   bool has_valid_arbiter = false;
   for (const BoundIndex& index : indexes) {
     if (!index.descriptor.is_unique || index.descriptor.is_delete_only()) continue;
-    if (keys.empty() ||
-        (has_unique_keys(index, keys) && implies_predicate(condition, index.predicate))) {
+    if (keys.empty() || (!index.storage_numbers && has_unique_keys(index, keys) &&
+                         implies_predicate(condition, index.predicate))) {
       action.has_deferrable_arbiter =
           keys.empty() && !arbiters.empty() && index.descriptor.is_deferrable();
       if (action.has_deferrable_arbiter) break;

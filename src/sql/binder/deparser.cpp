@@ -211,7 +211,10 @@ class Deparser {
   }
 
   [[nodiscard]] std::string format_operator(std::string_view symbol, TypeId left_type) const {
-    const std::string qualifier = get_overload_qualifier(left_type);
+    std::string qualifier = get_overload_qualifier(left_type);
+    if (const Extension* extension = find_text_operator_extension(symbol);
+        extension != nullptr && left_type == TypeId::kText && options_.format_extension_qualifier)
+      qualifier = options_.format_extension_qualifier(extension->name);
     return qualifier.empty() || !is_extension_object(symbol)
                ? std::string(symbol)
                : fmt::format("OPERATOR({}{})", qualifier, symbol);
@@ -409,6 +412,8 @@ class Deparser {
   bool can_need_qualifier(const ast::Expression& node) {
     if (node.kind == Syntax::kFunction && find_function_extension(node.text) != nullptr)
       return true;
+    if (node.kind == Syntax::kOperator && find_text_operator_extension(node.text) != nullptr)
+      return is_collatable_type(get_type(node.arguments[0]).id);
     if (node.kind != Syntax::kInList &&
         ((node.kind != Syntax::kFunction && node.kind != Syntax::kOperator) ||
          !is_extension_object(node.text)))

@@ -8,6 +8,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
+#include "sql/binder/linguistic_order.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/view_binder.h"
 
@@ -236,8 +237,12 @@ ExpressionPtr ExpressionBinder::bind_unified_list(const ast::Expression& express
                                                   ExpressionKind kind, std::string_view construct) {
   ExpressionList operands = bind_expressions(expression.arguments);
   const DataType type = builder_.unify_types(operands, construct);
-  if (kind != ExpressionKind::kCoalesce) require_comparable_type(type.id);
-  return make_expression(kind, type, std::move(operands));
+  const auto build_list = [&](ExpressionList values, DataType value_type) {
+    return make_expression(kind, value_type, std::move(values));
+  };
+  if (kind == ExpressionKind::kCoalesce) return build_list(std::move(operands), type);
+  require_comparable_type(type.id);
+  return build_extreme(builder_, std::move(operands), type, build_list);
 }
 
 ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {

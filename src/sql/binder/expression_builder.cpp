@@ -2,10 +2,12 @@
 
 #include "sql/binder/collation.h"
 #include "sql/binder/errors.h"
+#include "sql/binder/linguistic_order.h"
+#include "sql/binder/row_address.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/plan/constant_operands.h"
-#include "types/lsn_io.h"
+#include "types/lsn_value.h"
 #include "types/type_dependencies.h"
 
 namespace tessera {
@@ -43,7 +45,7 @@ bool is_string_other_than_lsn(const ExpressionPtr& operand) {
     return get_type_info(operand->type.id).category == TypeCategory::kString;
   if (operand->kind != ExpressionKind::kConstant || operand->value.is_null()) return false;
   try {
-    parse_lsn_text(operand->value.get_string());
+    parse_lsn(operand->value.get_string());
     return false;
   } catch (const SqlError&) {
     return true;
@@ -59,10 +61,8 @@ ExpressionBuilder::ExpressionBuilder(const BindingContext& context,
       function_context_{context.format_context},
       allows_undeclared_parameters_(allows_undeclared_parameters) {
   // Parameters have no type modifier.
-  for (const DataType type : parameter_types) {
-    parameter_types_.push_back(resolve_domain(type.get_declared_type()));
-    if (has_ascii_letters(type.collation)) parameter_types_.back().collation = Collation::kC;
-  }
+  for (const DataType type : parameter_types)
+    parameter_types_.push_back(inherit_collation(resolve_domain(type.get_declared_type()), type));
 }
 
 void ExpressionBuilder::count_repeated_operand(const Expression& operand) {
@@ -217,7 +217,9 @@ ExpressionPtr ExpressionBuilder::resolve_unknown(ExpressionPtr operand) {
 }
 
 void ExpressionBuilder::adapt_lsns(std::span<ExpressionPtr> operands) {
-  const auto is_lsn = [](const ExpressionPtr& operand) { return operand->type.id == kLsnType; };
+  const auto is_lsn = [](const ExpressionPtr& operand) {
+    return operand->type.id == TypeId::kPgLsn;
+  };
   if (!tolerates_lsns_ || std::ranges::none_of(operands, is_lsn) ||
       std::ranges::none_of(operands, is_string_other_than_lsn))
     return;
@@ -227,11 +229,12 @@ void ExpressionBuilder::adapt_lsns(std::span<ExpressionPtr> operands) {
 }
 
 void ExpressionBuilder::adapt_lsn_to_array(ExpressionPtr& operand, const ExpressionPtr& array) {
-  if (!tolerates_lsns_ || operand->type.id != kLsnType || array->type.id != TypeId::kUnknown ||
-      array->kind != ExpressionKind::kConstant || array->value.is_null())
+  if (!tolerates_lsns_ || operand->type.id != TypeId::kPgLsn ||
+      array->type.id != TypeId::kUnknown || array->kind != ExpressionKind::kConstant ||
+      array->value.is_null())
     return;
   try {
-    parse_text_value(array->value.get_string(), get_array_type(kLsnType), {});
+    parse_text_value(array->value.get_string(), get_array_type(TypeId::kPgLsn), {});
   } catch (const SqlError&) {
     operand = coerce(operand, TypeId::kText);
   }
@@ -266,7 +269,15 @@ void ExpressionBuilder::coerce_comparison_operands(ExpressionList& operands,
 
 ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
                                             ExpressionList arguments) {
+  TypeId result_type = function.result_type;
+  // There is no array of arrays, and only the executor sees the list of a set's results.
+  if (function.scalar->returns_set)
+    result_type = is_array_type(result_type) ? TypeId::kBytea : get_array_type(result_type);
+  DataType type = result_type;
   for (size_t index = 0; index < arguments.size(); ++index) {
+    // The cast to kAny drops the collation.
+    if (function.argument_types[index] == TypeId::kAny)
+      type = inherit_collation(type, arguments[index]->type);
     // The cast to text adds the prefix length, which the output function can omit.
     if (arguments[index]->type.id == TypeId::kInet &&
         function.argument_types[index] == TypeId::kAny && casts_arguments_to_text(*function.scalar))
@@ -277,11 +288,9 @@ ExpressionPtr ExpressionBuilder::build_call(const ResolvedFunction& function,
   } else {
     coerce_arguments(arguments, function.argument_types);
   }
+  if (ExpressionPtr call = try_build_linguistic_call(*this, *function.scalar, arguments))
+    return call;
   const ScalarFunction& scalar = select_collated_function(*this, *function.scalar, arguments);
-  TypeId type = function.result_type;
-  // There is no array of arrays, and only the executor sees the list of a set's results.
-  if (function.scalar->returns_set)
-    type = is_array_type(type) ? TypeId::kBytea : get_array_type(type);
   return fold_constants(make_call(scalar, std::move(arguments), type));
 }
 
@@ -320,7 +329,8 @@ ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t
   has_field_selection_ = true;
   if (record->kind == ExpressionKind::kCall && record->function->name == kMakeRecord &&
       !record->contains_kind(ExpressionKind::kSetReturningCall)) {
-    return record->children[index];
+    return set_collation(record->children[index],
+                         get_record_fields(record->type.id)[index].type.collation);
   }
   return build_internal_call(
       kGetArrayElement, get_field_type(record->type.id, get_record_fields(record->type.id)[index]),
@@ -343,7 +353,17 @@ ExpressionList ExpressionBuilder::expand_record(const ExpressionPtr& record) {
 ExpressionPtr ExpressionBuilder::build_operator(std::string_view symbol, ExpressionList operands) {
   adapt_lsns(operands);
   const ResolvedFunction function = resolve_operator(symbol, list_types(operands));
-  return build_call(function, std::move(operands));
+  ExpressionPtr call = build_call(function, std::move(operands));
+  if (symbol != "=" || call->kind != ExpressionKind::kCall ||
+      call->children[0]->type.id != TypeId::kTid)
+    return call;
+  ExpressionList conjuncts;
+  for (const size_t side : {0, 1}) {
+    ExpressionList keys = derive_key_operands(call->children[side], call->children[1 - side]);
+    if (!keys.empty()) conjuncts.push_back(build_operator(symbol, std::move(keys)));
+  }
+  conjuncts.push_back(std::move(call));
+  return make_conjunction(std::move(conjuncts));
 }
 
 ExpressionPtr ExpressionBuilder::fold_constants(ExpressionPtr expression) {

@@ -117,6 +117,8 @@ class ExpressionBuilder {
   // Whether build_field has been called.
   [[nodiscard]] bool has_field_selection() const { return has_field_selection_; }
 
+  [[nodiscard]] const BindingContext& get_context() const { return context_; }
+
  private:
   class PopulatedRecordChecker;
 

@@ -4,6 +4,8 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/relation_uses.h"
+#include "sql/binder/row_address.h"
+#include "sql/binder/row_security.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/set_operation_binder.h"
@@ -62,7 +64,9 @@ BoundSource add_presence_marker(BoundSource source, const std::vector<Scope::Col
 
 }  // namespace
 
-BoundSource FromClause::bind_source(const ast::SelectStatement& select) {
+BoundSource FromClause::bind_source(const ast::SelectStatement& select, bool is_locked) {
+  is_locked_ = is_locked;
+  if (select.locking) locking_ = &*select.locking;
   if (select.set_operation) {
     auto operation = std::make_unique<BoundSetOperation>(
         bind_set_operation(state_, select, *select.set_operation, scope_.get_parent()));
@@ -78,6 +82,7 @@ std::optional<BoundFromItem> FromClause::bind_target(const ModificationTarget& t
                                                      std::string_view alias,
                                                      std::span<const ast::FromItem> items) {
   target.add_to_scope(scope_, alias);
+  add_row_address(scope_);
   if (items.empty()) return std::nullopt;
   scope_.add_row_identity();
   const Scope::Mark middle = scope_.get_mark();
@@ -96,6 +101,14 @@ BoundFromItem FromClause::bind_items(std::span<const ast::FromItem> items) {
     scope_.validate_relation_names({}, middle);
   }
   return result;
+}
+
+bool FromClause::is_item_locked(const ast::FromItem& item) const {
+  if (is_locked_ || locking_ == nullptr) return is_locked_;
+  const auto* table = std::get_if<ast::TableName>(&item.source);
+  const std::string& alias = item.alias.empty() && table != nullptr ? table->name : item.alias;
+  return locking_->tables.empty() ||
+         std::ranges::count(locking_->tables, alias, &ast::TableName::name) > 0;
 }
 
 BoundFromItem FromClause::bind_item(const ast::FromItem& item) {
@@ -136,12 +149,17 @@ BoundFromItem FromClause::bind_item(const ast::FromItem& item) {
         run_at_position(call.position, [&] { return bind_function(call, item, item_scope); });
   } else {
     const auto& subquery = std::get<std::shared_ptr<const ast::SelectStatement>>(item.source);
+    state_.is_source_locked = is_item_locked(item);
     auto select = std::make_unique<BoundSelect>(bind_select(state_, *subquery, &item_scope));
     scope_.add_derived_table(item.alias, store_columns(select->columns), item.column_aliases);
     bound.source = std::move(select);
     has_subquery_ = true;
   }
-  if (state_.adds_presence_markers && !std::holds_alternative<BoundTable>(bound.source)) {
+  if (auto* table = std::get_if<BoundTable>(&bound.source)) {
+    bound.source = restrict_table(state_, std::move(*table), is_item_locked(item));
+    if (!std::holds_alternative<BoundTable>(bound.source))
+      restricted_tables_.push_back(bound.first_column);
+  } else if (state_.adds_presence_markers) {
     bound.source =
         add_presence_marker(std::move(bound.source), scope_.list_columns(start, scope_.get_mark()));
     scope_.add_presence_marker();
@@ -280,14 +298,17 @@ BoundSource FromClause::bind_table(const ast::TableName& name, const ast::FromIt
     return VirtualTableNode{table};
   }
   auto [relation, is_virtual] = resolve_source(state_.context, state_.find_text_owner(), name);
-  record_relation_read(state_, name, *relation);
-  scope_.add_table(*relation, item.alias, item.column_aliases,
-                   is_virtual ? Scope::kFullAccess : get_column_access(state_, *relation));
+  Scope::ColumnAccess access =
+      is_virtual ? Scope::kFullAccess : get_column_access(state_, *relation);
+  if (std::deque<bool>* reads = record_relation_read(state_, name, *relation)) access.uses = reads;
+  scope_.add_table(*relation, item.alias, item.column_aliases, access);
   if (relation->kind == RelationKind::kView) {
     has_subquery_ = true;
+    state_.is_source_locked = is_item_locked(item);
     return std::make_unique<BoundSelect>(expand_view(state_, *relation));
   }
   if (is_virtual) return VirtualTableNode{std::move(relation)};
+  add_row_address(scope_);
   scope_.add_row_identity();
   if (state_.context.exposes_row_keys) {
     scope_.add_system_column(kRowShardColumnName,
@@ -295,7 +316,10 @@ BoundSource FromClause::bind_table(const ast::TableName& name, const ast::FromIt
     scope_.add_system_column(kRowKeyColumnName,
                              make_column(scope_.get_column_count() - 1, TypeId::kBytea));
   }
-  return BoundTable{std::move(relation)};
+  if (!name.is_only || !relation->is_partitioned()) return BoundTable{std::move(relation)};
+  const auto empty_table = std::make_shared<RelationDescriptor>(*relation);
+  empty_table->partition_scope = PartitionScope::kEmpty;
+  return BoundTable{empty_table};
 }
 
 void validate_values_sizes(std::span<const std::vector<ast::Expression>> rows) {

@@ -20,19 +20,25 @@ class FromClause {
   FromClause& operator=(const FromClause&) = delete;
 
   // Call one of these two, once. They throw SqlError.
-  // Binds the FROM clause, the VALUES list or the set operation of `select`.
-  BoundSource bind_source(const ast::SelectStatement& select);
+  // Binds the FROM clause, the VALUES list or the set operation of `select`. With `is_locked`, the
+  // locking clause of an enclosing query applies to it.
+  BoundSource bind_source(const ast::SelectStatement& select, bool is_locked = false);
   // Binds the table that UPDATE or DELETE modifies, and returns the join of `items`, if any.
   std::optional<BoundFromItem> bind_target(const ModificationTarget& target, std::string_view alias,
                                            std::span<const ast::FromItem> items);
 
   [[nodiscard]] const Scope& get_scope() const { return scope_; }
   [[nodiscard]] bool has_subquery() const { return has_subquery_; }
+  // Whether the table whose columns start at `first_column` has row security conditions.
+  [[nodiscard]] bool is_restricted(uint32_t first_column) const {
+    return std::ranges::count(restricted_tables_, first_column) > 0;
+  }
 
  private:
   BoundSource bind_values(std::span<const std::vector<ast::Expression>> rows);
   BoundFromItem bind_items(std::span<const ast::FromItem> items);
   BoundFromItem bind_item(const ast::FromItem& item);
+  [[nodiscard]] bool is_item_locked(const ast::FromItem& item) const;
   BoundSource bind_table(const ast::TableName& name, const ast::FromItem& item);
   // Implemented in from_function.cpp.
   BoundSource bind_function(const ast::Expression& call, const ast::FromItem& item,
@@ -52,6 +58,9 @@ class FromClause {
   std::forward_list<std::vector<ResultColumn>> columns_;
   ExpressionList lateral_uses_;
   bool has_subquery_ = false;
+  bool is_locked_ = false;
+  const ast::LockingClause* locking_ = nullptr;
+  std::vector<uint32_t> restricted_tables_;
 };
 
 // Throws 42601 unless all `rows` of a VALUES list have the same size.

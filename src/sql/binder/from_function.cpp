@@ -61,7 +61,7 @@ ast::Expression add_publication_lookup(ast::Expression call) {
   call.text = "tessera_describe_published_tables";
   call.arguments = {ast::Expression{.kind = call.kind,
                                     .position = call.position,
-                                    .text = "tessera_publication_table_oids",
+                                    .text = "tessera_publication_fields",
                                     .arguments = call.arguments}};
   return call;
 }

@@ -1,8 +1,10 @@
 #include "sql/binder/function_inlining.h"
 
 #include "catalog/routines.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/routine_body.h"
+#include "sql/binder/set_aggregation.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/constant_operands.h"
@@ -19,8 +21,11 @@ constexpr uint32_t kMaxRepeatedArgumentNodeCount = 8;
 // Its methods throw SqlError for a body that is no expression.
 class FunctionInliner {
  public:
-  FunctionInliner(const BindingContext& context, const UserFunction& function)
-      : context_(context), function_(function), routine_(parse_routine_body(*function.routine)) {
+  FunctionInliner(const BindingContext& context, const UserFunction& function, bool allows_queries)
+      : context_(context),
+        function_(function),
+        allows_queries_(allows_queries),
+        routine_(parse_routine_body(*function.routine)) {
     types_ = function.parameter_types;
     for (const procedural::Variable& variable :
          std::span(routine_.variables).subspan(types_.size())) {
@@ -28,10 +33,10 @@ class FunctionInliner {
       if (is_declared && (variable.type.kind != procedural::TypeReference::Kind::kName ||
                           variable.is_not_null || variable.cursor || !variable.collation.empty()))
         reject_body();
-      types_.push_back(is_declared ? bind_type(parse_type_name(variable.type.text))
-                                   : TypeId::kBool);
-      for (const DataType parameter_type : function.parameter_types)
-        types_.back() = inherit_collation(types_.back(), parameter_type);
+      types_.push_back(is_declared
+                           ? apply_call_collation(bind_type(parse_type_name(variable.type.text)),
+                                                  function.parameter_types)
+                           : TypeId::kBool);
     }
   }
 
@@ -187,15 +192,18 @@ class FunctionInliner {
           return VariableMatch{static_cast<int>(resolved->variable + 1), resolved->name_count};
         });
     const auto* select = std::get_if<ast::SelectStatement>(&statement.node);
-    if (select == nullptr || select->items.size() != 1 ||
-        format_subquery(*select) != format_subquery({.items = select->items}))
-      reject_body();
+    if (select == nullptr || select->items.size() != 1) reject_body();
     StatementState state(context_, types_);
     state.query_owner = statement.owner.get();
     const Scope scope;
-    ExpressionPtr value =
-        ExpressionBinder(state, scope, {.name = "function body", .allows_subqueries = false})
-            .bind_expression(select->items[0].expression);
+    ExpressionPtr value;
+    if (format_subquery(*select) == format_subquery({.items = select->items})) {
+      value = ExpressionBinder(state, scope, {.name = "function body", .allows_subqueries = false})
+                  .bind_expression(select->items[0].expression);
+    } else if (allows_queries_) {
+      value = try_convert_set_aggregation(state, *select);
+    }
+    if (!value) reject_body();
     value = state.builder.coerce(std::move(value), type, CastContext::kAssignment);
     for (const auto& [position, types] : state.builder.get_literal_types())
       has_session_dependent_literal_ |= std::ranges::any_of(types, has_session_dependent_input);
@@ -245,6 +253,7 @@ class FunctionInliner {
 
   const BindingContext& context_;
   const UserFunction& function_;
+  const bool allows_queries_;
   const procedural::Routine routine_;
   // Parallel to Routine::variables.
   std::vector<DataType> types_;
@@ -293,8 +302,9 @@ ExpressionPtr try_inline_function(const BindingContext& context, const BoundRout
   try {
     const BindingContext body_context{.session_functions = context.session_functions,
                                       .format_context = context.format_context,
-                                      .relation_uses = context.relation_uses};
-    FunctionInliner inliner(body_context, function);
+                                      .relation_uses = context.relation_uses,
+                                      .default_collation = context.default_collation};
+    FunctionInliner inliner(body_context, function, /*allows_queries=*/is_required);
     ExpressionList columns;
     for (const ExpressionPtr& input : call.inputs) columns.push_back(make_column(0, input->type));
     const ExpressionPtr body = inliner.inline_call(columns, /*substitutes_inputs=*/true);

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/functions/internal_functions.h"
 
 namespace tessera {
 namespace {
@@ -17,8 +18,14 @@ bool is_grouped_by_primary_key(const Scope& scope, uint32_t index, const Aggrega
   if (relation == relations.end() || relation->table->primary_key.empty()) return false;
   return absl::c_all_of(relation->table->primary_key, [&](uint32_t column_index) {
     const auto key = absl::c_find_if(grouping.group_keys, [&](const ExpressionPtr& other) {
-      return other->kind == ExpressionKind::kColumn &&
-             other->index == relation->first_column + column_index;
+      const auto is_key_column = [&](const ExpressionPtr& column) {
+        return column->kind == ExpressionKind::kColumn &&
+               column->index == relation->first_column + column_index;
+      };
+      // A comparison of ctid also reads its key: see derive_key_operands.
+      return is_key_column(other) ||
+             (other->kind == ExpressionKind::kCall && other->function->name == kMakeRowAddress &&
+              absl::c_any_of(other->children, is_key_column));
     });
     return key != grouping.group_keys.end() &&
            absl::c_none_of(grouping.omitted_keys, [&](const auto& indexes) {

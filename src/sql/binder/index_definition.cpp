@@ -9,10 +9,13 @@
 #include "sql/binder/deparser.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/inverted_key_types.h"
+#include "sql/binder/linguistic_order.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/stored_text_writer.h"
 #include "sql/plan/stored_text.h"
+#include "types/range.h"
 #include "types/record_type_scope.h"
 
 namespace tessera {
@@ -33,15 +36,18 @@ uint32_t resolve_index_column(const ast::IndexDefinition& definition,
 }
 
 void require_immutable(const Expression& expression, std::string_view clause) {
+  reject_linguistic_order(expression, "an index");
   if (expression.volatility != Volatility::kImmutable) {
     throw SqlError(SqlState::kInvalidObjectDefinition,
                    "functions in index {} must be marked IMMUTABLE", clause);
   }
 }
 
-void validate_key_type(DataType type, const IndexKey& key) {
+void validate_key_type(DataType type, const IndexDescriptor& index, IndexKey& key) {
+  validate_overlap_type(type.id, key);
   const std::string& operator_class = key.operator_class;
   if (!key.collation.empty()) bind_collation(key.collation, type);
+  if (index.is_inverted) return resolve_inverted_class(type.id, index.is_gist, key.operator_class);
   if (!is_comparable_type(type.id)) {
     throw SqlError(SqlState::kUndefinedObject, "data type {} has no default operator class",
                    format_type_name(type.id));
@@ -94,20 +100,21 @@ std::string write_index_expression(StatementState& state, const ast::Expression&
 }
 
 IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
-                      const ast::IndexDefinition& definition, const RelationDescriptor& table,
-                      RelationDescriptor& user) {
+                      const ast::IndexDefinition& definition, const IndexDescriptor& index,
+                      const RelationDescriptor& table, RelationDescriptor& user) {
   IndexKey key{.is_descending = element.is_descending,
                .has_nulls_first = element.has_nulls_first,
                .operator_class = element.operator_class,
-               .collation = element.collation};
+               .collation = element.collation,
+               .tests_overlap = element.tests_overlap};
   if (!element.expression) {
     key.column = resolve_index_column(definition, table, element.column_name);
-    validate_key_type(table.columns[*key.column].type, key);
+    validate_key_type(table.columns[*key.column].type, index, key);
     return key;
   }
   const ExpressionPtr value = bind_index_key(state, table, *element.expression);
   require_immutable(*value, "expression");
-  validate_key_type(value->type, key);
+  validate_key_type(value->type, index, key);
   // An inlined function can return its argument now, and something else once it is replaced.
   if (value->kind == ExpressionKind::kColumn && state.called_functions.empty()) {
     key.column = value->index;
@@ -119,20 +126,29 @@ IndexKey bind_element(StatementState& state, const ast::IndexElement& element,
   return key;
 }
 
-void validate_hash_index(const IndexDescriptor& index) {
-  const IndexKey& key = index.keys[0];
-  const char* feature = index.is_unique                            ? "unique indexes"
-                        : index.keys.size() > 1                    ? "multicolumn indexes"
-                        : !index.included_columns.empty()          ? "included columns"
-                        : key.is_descending || key.has_nulls_first ? "ordering options"
-                                                                   : nullptr;
+// For hash, gin and gist.
+void validate_unordered_index(const IndexDescriptor& index) {
+  const bool has_order = absl::c_any_of(
+      index.keys, [](const IndexKey& key) { return key.is_descending || key.has_nulls_first; });
+  const char* feature = index.is_unique                                ? "unique indexes"
+                        : index.is_hash && index.keys.size() > 1       ? "multicolumn indexes"
+                        : !index.included_columns.empty()              ? "included columns"
+                        : has_order                                    ? "ordering options"
+                        : index.is_inverted && index.has_global_option ? "global indexes"
+                                                                       : nullptr;
   if (feature != nullptr) {
-    throw SqlError(SqlState::kFeatureNotSupported, R"(access method "hash" does not support {})",
-                   feature);
+    throw SqlError(SqlState::kFeatureNotSupported, R"(access method "{}" does not support {})",
+                   get_access_method_name(index), feature);
   }
 }
 
 }  // namespace
+
+void validate_overlap_type(TypeId type, const IndexKey& key) {
+  if (!key.tests_overlap || is_range_type(type)) return;
+  throw SqlError(SqlState::kFeatureNotSupported, "EXCLUDE with && is not supported for type {}",
+                 format_type_name(type));
+}
 
 NewIndex bind_index_definition(const ast::IndexDefinition& definition,
                                const RelationDescriptor& table, const BindingContext& context) {
@@ -145,11 +161,14 @@ NewIndex bind_index_definition(const ast::IndexDefinition& definition,
                         .is_constraint = definition.is_constraint,
                         .has_equal_nulls = definition.has_equal_nulls,
                         .is_hash = definition.is_hash,
+                        .is_inverted = definition.is_inverted,
+                        .is_gist = definition.is_gist,
                         .has_global_option = definition.has_global_option,
                         .timing = definition.is_initially_deferred ? ConstraintTiming::kDeferred
                                   : definition.is_deferrable       ? ConstraintTiming::kImmediate
                                                              : ConstraintTiming::kNotDeferrable,
-                        .storage_options = definition.storage_options};
+                        .storage_options = definition.storage_options,
+                        .is_exclusion = definition.is_exclusion};
   StatementState state(context);
   // Collects the references.
   RelationDescriptor user;
@@ -158,8 +177,8 @@ NewIndex bind_index_definition(const ast::IndexDefinition& definition,
     index.predicate = write_index_expression(state, *definition.predicate, table, user);
   }
   for (const ast::IndexElement& element : definition.elements) {
-    IndexKey key = bind_element(state, element, definition, table, user);
-    if (index.is_constraint && absl::c_linear_search(index.keys, key)) {
+    IndexKey key = bind_element(state, element, definition, index, table, user);
+    if (index.is_constraint && !index.is_exclusion && absl::c_linear_search(index.keys, key)) {
       throw_at_position(definition.position, SqlState::kDuplicateColumn,
                         "column \"{}\" appears twice in unique constraint", element.column_name);
     }
@@ -168,7 +187,7 @@ NewIndex bind_index_definition(const ast::IndexDefinition& definition,
   for (const std::string& name : definition.included_columns) {
     index.included_columns.push_back(resolve_index_column(definition, table, name));
   }
-  if (index.is_hash) validate_hash_index(index);
+  if (index.is_hash || index.is_inverted) validate_unordered_index(index);
   state.builder.finish_statement();
   return {std::move(index), std::move(user.references)};
 }
@@ -224,7 +243,8 @@ void validate_index_expressions(const BoundIndex& index) {
   if (index.predicate) require_immutable(*index.predicate, "predicate");
   for (size_t position = 0; position < index.keys.size(); ++position) {
     require_immutable(*index.keys[position], "expression");
-    validate_key_type(index.keys[position]->type, index.descriptor.keys[position]);
+    IndexKey key = index.descriptor.keys[position];
+    validate_key_type(index.keys[position]->type, index.descriptor, key);
   }
 }
 

@@ -43,4 +43,7 @@ IndexList bind_table_indexes(const std::shared_ptr<const RelationDescriptor>& ta
 // Whether the entries of `index` depend on the value of the column.
 bool has_input_column(const BoundIndex& index, uint32_t column_index);
 
+// Throws 0A000 if `key` has `tests_overlap` and `type` is no range.
+void validate_overlap_type(TypeId type, const IndexKey& key);
+
 }  // namespace tessera

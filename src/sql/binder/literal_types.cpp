@@ -11,7 +11,8 @@ namespace {
 
 bool has_time_zone(TypeId type) {
   const TypeId scalar_type = is_array_type(type) ? get_element_type(type) : type;
-  return scalar_type == TypeId::kTimestamptz || scalar_type == TypeId::kTimetz;
+  return scalar_type == TypeId::kTimestamptz || scalar_type == TypeId::kTimetz ||
+         scalar_type == TypeId::kTstzRange;
 }
 
 // Returns the zone in which the timestamptz `text` has the date and time that `text` names.

@@ -7,6 +7,8 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/returned_xmax.h"
+#include "sql/binder/row_address.h"
+#include "sql/binder/row_security.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/set_function_levels.h"
@@ -43,21 +45,6 @@ bool has_domain_default(const ColumnDescriptor& column) {
          !get_domain_definition(column.type.domain).default_expression.empty();
 }
 
-// As in PostgreSQL, a view's column has the default of its domain, which hides that of the table.
-std::shared_ptr<const StoredExpressions> load_target_expressions(const BindingContext& context,
-                                                                 const ModificationTarget& target) {
-  auto stored = StoredExpressionCache::load_expressions(context, target.get_table());
-  record_constraint_calls(context, *target.get_table());
-  if (!target.is_view()) return stored;
-  const auto result = std::make_shared<StoredExpressions>(*stored);
-  for (uint32_t index = 0; index < result->defaults.size(); ++index) {
-    const ColumnDescriptor& column = target.get_table()->columns[index];
-    if (has_domain_default(column) && target.is_view_column(index))
-      result->defaults[index] = bind_inherited_default(copy_without_relation_uses(context), column);
-  }
-  return result;
-}
-
 ExpressionPtr use_default(StatementState& state, const RelationDescriptor& relation,
                           const StoredExpressions& stored, size_t column_index) {
   const ExpressionPtr& value = stored.defaults[column_index];
@@ -65,31 +52,6 @@ ExpressionPtr use_default(StatementState& state, const RelationDescriptor& relat
   record_session_calls(state, value);
   record_default_calls(state.context, relation, relation.columns[column_index]);
   return value;
-}
-
-// Returns `rows`, which has all columns of `relation`, with the values of the generated ones.
-// Those in `supplied_columns` keep their values.
-BoundSelect compute_generated_columns(BoundSelect rows, const RelationDescriptor& relation,
-                                      const StoredExpressions& stored,
-                                      std::span<const uint32_t> supplied_columns = {}) {
-  if (std::ranges::none_of(relation.columns, &ColumnDescriptor::is_generated)) return rows;
-  // plan_with_triggers computes them from the result of the triggers.
-  if (std::ranges::any_of(relation.triggers, [](const TriggerDescriptor& trigger) {
-        return trigger.firing_mode != 'D' &&
-               trigger.matches_type(kBeforeTrigger | kRowTrigger, kInsertEvent);
-      }))
-    return rows;
-  ExpressionList outputs;
-  for (const ColumnDescriptor& column : relation.columns) {
-    const size_t index = outputs.size();
-    const bool is_computed =
-        column.is_generated && std::ranges::count(supplied_columns, index) == 0;
-    outputs.push_back(is_computed ? stored.defaults[index] : make_column(index, column.type));
-  }
-  // See BindingContext::assigns_row_keys.
-  if (rows.columns.size() > outputs.size())
-    outputs.push_back(make_column(outputs.size(), TypeId::kBytea));
-  return project_select(std::move(rows), std::move(outputs));
 }
 
 // Appends an assignment to each generated column whose inputs are assigned. RowUpdater evaluates it
@@ -299,14 +261,121 @@ BoundSelect bind_inserted_rows(StatementState& state, const ast::InsertStatement
   return project_select(std::move(select), std::move(row));
 }
 
-SelectList bind_returning(StatementState& state, const Scope& scope,
+SelectList bind_returning(StatementState& state, const Scope& scope, RelationId target_id,
                           std::span<const ast::SelectItem> items) {
+  const size_t earlier_lock_count = state.nonblocking_relation_ids.size();
+  const bool has_read_cte = !state.cte_references.empty();
   SelectList list = bind_select_list(state, scope, {.name = "RETURNING"}, items);
+  // In PostgreSQL, such a subquery runs after the first row's write, and here after a whole batch.
+  const bool is_first_cte_reader = !has_read_cte && !state.cte_references.empty();
+  if (std::ranges::count(std::span(state.nonblocking_relation_ids)
+                             .subspan(is_first_cte_reader ? 0 : earlier_lock_count),
+                         target_id) > 0) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "SKIP LOCKED or NOWAIT on the modified table is not supported in RETURNING");
+  }
   if (!items.empty() && list.outputs.empty()) {
     throw SqlError(SqlState::kSyntaxError, "RETURNING must have at least one column");
   }
+  if (std::ranges::any_of(list.outputs, uses_stored_key)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "ctid of a table without a primary key is not supported in RETURNING");
+  }
   resolve_output_types(state.builder, list.outputs, list.columns);
   return list;
+}
+
+// `table_scope` has only the target table. `rows` gets the check of the arbiters' parameters.
+std::optional<ConflictAction> bind_conflict_action(StatementState& state, const Scope& table_scope,
+                                                   const ModificationTarget& target,
+                                                   const StoredExpressions& stored,
+                                                   const ast::OnConflictClause& clause,
+                                                   StatementState::ConflictClause clause_state,
+                                                   BoundSelect& rows) {
+  if (!clause.constraint_name.empty()) target.record_row_read();
+  Scope scope = table_scope;
+  target.add_to_scope(scope, "excluded");
+  state.conflict_clause = &clause_state;
+  ConflictAction action{bind_assignments(state, scope, target, stored, clause.assignments),
+                        bind_where(state, scope, clause.where)};
+  state.conflict_clause = nullptr;
+  action.dependent_subqueries = std::move(clause_state.dependent_subqueries);
+  if (!action.assignments.empty())
+    action.condition = target.guard_condition(state.builder, action.condition);
+  if (const ExpressionPtr check =
+          infer_arbiters(state, table_scope, *target.get_table(), stored.indexes, clause, action)) {
+    ExpressionPtr& filter = rows.grouping ? rows.having : rows.where;
+    filter = filter ? make_conjunction({check, filter}) : check;
+  }
+  if (action.arbiters.empty()) return std::nullopt;
+  return action;
+}
+
+Privileges get_insert_privileges(const ast::InsertStatement& insert) {
+  const ast::OnConflictClause* clause = insert.on_conflict.get();
+  Privileges privileges = kInsertPrivilege;
+  if (clause == nullptr) return privileges;
+  if (!clause->index_keys.empty() || !clause->constraint_name.empty())
+    privileges |= kSelectPrivilege;
+  return clause->assignments.empty() ? privileges : privileges | kUpdatePrivilege;
+}
+
+// Clears `is_shared` for the subqueries of a view's columns that the statement refers to only once.
+void unshare_single_use_subqueries(StatementState& state, const ExpressionPtr& where,
+                                   ExpressionList expressions,
+                                   std::span<const Assignment> assignments = {}) {
+  if (!where) return;
+  expressions.push_back(where);
+  for (const Assignment& assignment : assignments) expressions.push_back(assignment.value);
+  std::map<uint32_t, size_t> use_counts;
+  for (const ExpressionPtr& expression : expressions) {
+    visit_expression(*expression, [&](const Expression& node) {
+      if (node.kind == ExpressionKind::kSubplan) ++use_counts[node.index];
+    });
+  }
+  for (const auto& [index, use_count] : use_counts) {
+    if (use_count == 1) state.subqueries[index].is_shared = false;
+  }
+}
+
+}  // namespace
+
+// As in PostgreSQL, a view's column has the default of its domain, which hides that of the table.
+std::shared_ptr<const StoredExpressions> load_target_expressions(const BindingContext& context,
+                                                                 const ModificationTarget& target) {
+  auto stored = StoredExpressionCache::load_expressions(context, target.get_table());
+  record_constraint_calls(context, *target.get_table());
+  if (!target.is_view()) return stored;
+  const auto result = std::make_shared<StoredExpressions>(*stored);
+  for (uint32_t index = 0; index < result->defaults.size(); ++index) {
+    const ColumnDescriptor& column = target.get_table()->columns[index];
+    if (has_domain_default(column) && target.is_view_column(index))
+      result->defaults[index] = bind_inherited_default(copy_without_relation_uses(context), column);
+  }
+  return result;
+}
+
+BoundSelect compute_generated_columns(BoundSelect rows, const RelationDescriptor& relation,
+                                      const StoredExpressions& stored,
+                                      std::span<const uint32_t> supplied_columns) {
+  if (std::ranges::none_of(relation.columns, &ColumnDescriptor::is_generated)) return rows;
+  // plan_with_triggers computes them from the result of the triggers.
+  if (std::ranges::any_of(relation.triggers, [](const TriggerDescriptor& trigger) {
+        return trigger.firing_mode != 'D' &&
+               trigger.matches_type(kBeforeTrigger | kRowTrigger, kInsertEvent);
+      }))
+    return rows;
+  ExpressionList outputs;
+  for (const ColumnDescriptor& column : relation.columns) {
+    const size_t index = outputs.size();
+    const bool is_computed =
+        column.is_generated && std::ranges::count(supplied_columns, index) == 0;
+    outputs.push_back(is_computed ? stored.defaults[index] : make_column(index, column.type));
+  }
+  // See BindingContext::assigns_row_keys.
+  if (rows.columns.size() > outputs.size())
+    outputs.push_back(make_column(outputs.size(), TypeId::kBytea));
+  return project_select(std::move(rows), std::move(outputs));
 }
 
 std::vector<Assignment> bind_assignments(StatementState& state, const Scope& scope,
@@ -365,59 +434,25 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
   return assignments;
 }
 
-// `table_scope` has only the target table. `rows` gets the check of the arbiters' parameters.
-std::optional<ConflictAction> bind_conflict_action(StatementState& state, const Scope& table_scope,
-                                                   const ModificationTarget& target,
-                                                   const StoredExpressions& stored,
-                                                   const ast::OnConflictClause& clause,
-                                                   StatementState::ConflictClause clause_state,
-                                                   BoundSelect& rows) {
-  Scope scope = table_scope;
-  target.add_to_scope(scope, "excluded");
-  state.conflict_clause = &clause_state;
-  ConflictAction action{bind_assignments(state, scope, target, stored, clause.assignments),
-                        bind_where(state, scope, clause.where)};
-  state.conflict_clause = nullptr;
-  action.dependent_subqueries = std::move(clause_state.dependent_subqueries);
-  if (!action.assignments.empty())
-    action.condition = target.guard_condition(state.builder, action.condition);
-  if (const ExpressionPtr check =
-          infer_arbiters(state, table_scope, *target.get_table(), stored.indexes, clause, action)) {
-    ExpressionPtr& filter = rows.grouping ? rows.having : rows.where;
-    filter = filter ? make_conjunction({check, filter}) : check;
+ExpressionList bind_inserted_row(StatementState& state, const Scope& scope,
+                                 const ModificationTarget& target, const StoredExpressions& stored,
+                                 const ast::InsertStatement& insert,
+                                 std::span<const ast::Expression> syntax) {
+  ExpressionBinder binder(state, scope, {.name = "VALUES"});
+  ExpressionList values;
+  for (const ast::Expression& value : syntax) {
+    if (is_field_expansion(value) || value.kind == ast::ExpressionKind::kStar) {
+      std::ranges::move(binder.bind_row_fields(std::span(&value, 1)), std::back_inserter(values));
+    } else {
+      values.push_back(bind_assigned_value(binder, value));
+    }
   }
-  if (action.arbiters.empty()) return std::nullopt;
-  return action;
+  const std::vector<uint32_t> targets = target.resolve_columns(insert.columns, values.size());
+  validate_value_count(insert, targets.size(), values.size());
+  if (values.size() != syntax.size()) syntax = {};
+  return RowBuilder(state, *target.get_table(), stored, targets, &insert)
+      .build_row(std::move(values), syntax);
 }
-
-Privileges get_insert_privileges(const ast::InsertStatement& insert) {
-  const ast::OnConflictClause* clause = insert.on_conflict.get();
-  Privileges privileges = kInsertPrivilege;
-  if (clause == nullptr) return privileges;
-  if (!clause->index_keys.empty() || !clause->constraint_name.empty())
-    privileges |= kSelectPrivilege;
-  return clause->assignments.empty() ? privileges : privileges | kUpdatePrivilege;
-}
-
-// Clears `is_shared` for the subqueries of a view's columns that the statement refers to only once.
-void unshare_single_use_subqueries(StatementState& state, const ExpressionPtr& where,
-                                   ExpressionList expressions,
-                                   std::span<const Assignment> assignments = {}) {
-  if (!where) return;
-  expressions.push_back(where);
-  for (const Assignment& assignment : assignments) expressions.push_back(assignment.value);
-  std::map<uint32_t, size_t> use_counts;
-  for (const ExpressionPtr& expression : expressions) {
-    visit_expression(*expression, [&](const Expression& node) {
-      if (node.kind == ExpressionKind::kSubplan) ++use_counts[node.index];
-    });
-  }
-  for (const auto& [index, use_count] : use_counts) {
-    if (use_count == 1) state.subqueries[index].is_shared = false;
-  }
-}
-
-}  // namespace
 
 BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& insert) {
   const ModificationTarget target(state, insert.table, get_insert_privileges(insert));
@@ -433,8 +468,9 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
     on_conflict = bind_conflict_action(state, scope, target, *stored, *insert.on_conflict,
                                        {is_single_row(rows), has_cte_side_effects}, rows);
   }
+  add_row_address(scope);
   if (!target.is_view()) scope.add_system_column("xmax", make_xmax_column(*relation));
-  SelectList returning = bind_returning(state, scope, insert.returning);
+  SelectList returning = bind_returning(state, scope, relation->id, insert.returning);
   validate_xmax_uses(*relation, returning.outputs);
   BoundInsert bound{relation, std::move(rows), stored->checks, std::move(returning.outputs),
                     std::move(on_conflict)};
@@ -443,6 +479,7 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
                        ? bind_triggers(state.context, relation, kInsertEvent | kUpdateEvent,
                                        bound.on_conflict->assignments)
                        : bind_triggers(state.context, relation, kInsertEvent);
+  bound.policies = target.bind_policies(state);
   resolve_returned_sequence_values(state, bound);
   return {.node = std::move(bound), .result_columns = std::move(returning.columns)};
 }
@@ -455,7 +492,7 @@ BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& up
   auto from = from_clause.bind_target(target, update.alias, update.from);
   const Scope& scope = from_clause.get_scope();
   ExpressionPtr where = target.restrict_condition(bind_where(state, scope, update.where));
-  SelectList returning = bind_returning(state, scope, update.returning);
+  SelectList returning = bind_returning(state, scope, relation->id, update.returning);
   BoundUpdate bound{
       relation,         std::move(from),
       std::move(where), bind_assignments(state, scope, target, *stored, update.assignments),
@@ -464,6 +501,7 @@ BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& up
   bound.view_rows = target.bind_view_rows(state);
   if (target.is_view())
     unshare_single_use_subqueries(state, bound.where, bound.returning, bound.assignments);
+  bound.policies = target.bind_policies(state);
   resolve_returned_sequence_values(state, bound);
   return {.node = std::move(bound), .result_columns = std::move(returning.columns)};
 }
@@ -475,12 +513,12 @@ BoundStatement bind_delete(StatementState& state, const ast::DeleteStatement& de
   auto from = from_clause.bind_target(target, deletion.alias, deletion.from);
   const Scope& scope = from_clause.get_scope();
   ExpressionPtr where = target.restrict_condition(bind_where(state, scope, deletion.where));
-  SelectList returning = bind_returning(state, scope, deletion.returning);
+  SelectList returning = bind_returning(state, scope, relation->id, deletion.returning);
   if (target.is_view()) unshare_single_use_subqueries(state, where, returning.outputs);
   return {
       .node = BoundDelete{relation, std::move(from), std::move(where), std::move(returning.outputs),
                           bind_triggers(state.context, relation, kDeleteEvent),
-                          target.bind_view_rows(state)},
+                          target.bind_view_rows(state), target.bind_policies(state)},
       .result_columns = std::move(returning.columns)};
 }
 
@@ -495,6 +533,11 @@ BoundCopy bind_copy_from(const ast::CopyStatement& copy, const BindingContext& c
   StatementState state(context);
   const ModificationTarget named_target(state, copy.table, kInsertPrivilege);
   const auto& relation = named_target.get_table();
+  if (is_table_restricted(context, nullptr, *relation)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "COPY FROM not supported with row-level security")
+        .with_hint("Use INSERT statements instead.");
+  }
   std::vector<uint32_t> targets = named_target.resolve_columns(copy.columns);
   if (copy.columns.empty()) {
     std::erase_if(targets, [&](uint32_t index) { return relation->columns[index].is_generated; });

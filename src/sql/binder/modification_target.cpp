@@ -4,6 +4,7 @@
 
 #include "sql/binder/errors.h"
 #include "sql/binder/relation_uses.h"
+#include "sql/binder/row_security.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/internal_functions.h"
@@ -41,8 +42,9 @@ bool has_single_table(const BindingContext& context, const RelationDescriptor& v
         R"(modifying view "{}" through the INSTEAD OF trigger of view "{}" is not supported)",
         view.name, source.relation->name);
   }
-  return !source.is_virtual && (source.relation->kind == RelationKind::kTable ||
-                                has_single_table(context, *source.relation, privileges));
+  return !source.is_virtual && !source.relation->is_materialized_view() &&
+         (source.relation->kind == RelationKind::kTable ||
+          has_single_table(context, *source.relation, privileges));
 }
 
 // Replaces column i in `expression`, which can be null, by values[i].
@@ -56,7 +58,8 @@ ExpressionPtr substitute_columns(const ExpressionPtr& expression, const Expressi
 }  // namespace
 
 ModificationTarget::ModificationTarget(StatementState& state, const ast::TableName& name,
-                                       Privileges privileges) {
+                                       Privileges privileges)
+    : privileges_(privileges) {
   for (const auto& transition_table : state.context.transition_tables) {
     if (!name.schema.empty() || name.name != transition_table->name) continue;
     throw SqlError(SqlState::kFeatureNotSupported,
@@ -73,16 +76,15 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
   }
   access_ = get_column_access(state, *named_relation_);
   if (has_instead_trigger(*table_, privileges)) {
-    if (state.context.relation_uses == nullptr) return;
-    const auto column_reads = std::make_shared<std::deque<bool>>(table_->columns.size());
-    state.context.relation_uses->push_back({table_.get(), nullptr, privileges, column_reads});
-    column_reads_ = column_reads.get();
+    column_uses_ = record_relation_write(state, *table_, privileges, std::nullopt);
     return;
   }
   const std::vector<RelationUse>* uses = state.context.relation_uses;
   const size_t first_use_index = uses != nullptr ? uses->size() : 0;
   if (table_->kind == RelationKind::kView) {
+    state.target_view = &reading_view_;
     const BoundSelect select = expand_view(state, *named_relation_);
+    state.target_view = nullptr;
     if (!has_single_table(state.context, *named_relation_, privileges))
       throw make_read_only_error(*named_relation_);
     flatten_view(select);
@@ -92,7 +94,13 @@ ModificationTarget::ModificationTarget(StatementState& state, const ast::TableNa
       });
     }
   }
-  column_reads_ = record_relation_write(state, *named_relation_, privileges, first_use_index);
+  if (table_->is_materialized_view()) {
+    throw SqlError(SqlState::kWrongObjectType, R"(cannot change materialized view "{}")",
+                   table_->name);
+  }
+  if (name.is_only && named_relation_->is_partitioned())
+    view_condition_ = make_constant(Value::from_bool(false), TypeId::kBool);
+  column_uses_ = record_relation_write(state, *named_relation_, privileges, first_use_index);
 }
 
 std::unique_ptr<BoundSelect> ModificationTarget::bind_view_rows(StatementState& state) const {
@@ -104,6 +112,11 @@ std::unique_ptr<BoundSelect> ModificationTarget::bind_view_rows(StatementState& 
   outputs.push_back(make_constant({}, TypeId::kInt4));
   outputs.push_back(make_constant({}, TypeId::kBytea));
   return std::make_unique<BoundSelect>(project_select(std::move(rows), std::move(outputs)));
+}
+
+BoundPolicies ModificationTarget::bind_policies(StatementState& state) const {
+  return bind_write_policies(state, reading_view_, *table_,
+                             privileges_ | (reads_rows() ? kSelectPrivilege : 0));
 }
 
 void ModificationTarget::flatten_view(const BoundSelect& select) {
@@ -128,7 +141,7 @@ void ModificationTarget::flatten_view(const BoundSelect& select) {
 
 void ModificationTarget::add_to_scope(Scope& scope, std::string_view alias) const {
   Scope::ColumnAccess access = access_;
-  if (column_reads_ != nullptr) access.uses = column_reads_;
+  if (column_uses_ != nullptr) access.uses = &column_uses_->reads;
   if (!is_view()) return scope.add_table(*table_, alias, {}, access);
   ExpressionList table_columns;
   for (const ColumnDescriptor& column : table_->columns) {
@@ -159,7 +172,7 @@ ExpressionPtr ModificationTarget::guard_condition(ExpressionBuilder& builder,
   return where ? make_conjunction({std::move(check), std::move(where)}) : check;
 }
 
-uint32_t ModificationTarget::resolve_column(const ast::ColumnName& column) const {
+uint32_t ModificationTarget::resolve_column(const ast::ColumnName& column, bool is_inserted) const {
   const std::optional<uint32_t> index = named_relation_->find_column(column.name);
   if (!index) {
     throw_at_position(column.position, SqlState::kUndefinedColumn,
@@ -167,6 +180,8 @@ uint32_t ModificationTarget::resolve_column(const ast::ColumnName& column) const
                       named_relation_->name);
   }
   if (access_.uses != nullptr) (*access_.uses)[*index] = true;
+  if (column_uses_ != nullptr)
+    (is_inserted ? column_uses_->insertions : column_uses_->updates)[*index] = true;
   if (!is_view()) return *index;
   if (view_values_[*index]->kind == ExpressionKind::kColumn) return view_values_[*index]->index;
   throw SqlError(SqlState::kFeatureNotSupported, R"(cannot modify column "{}" of view "{}")",
@@ -182,12 +197,14 @@ std::vector<uint32_t> ModificationTarget::resolve_columns(std::span<const ast::C
     for (uint32_t index = 0; index < table_->columns.size(); ++index) {
       if (table_->columns[index].is_dropped) continue;
       if (access_.uses != nullptr && indexes.size() < max_count) (*access_.uses)[index] = true;
+      if (column_uses_ != nullptr && indexes.size() < max_count)
+        column_uses_->insertions[index] = true;
       indexes.push_back(index);
     }
     return indexes;
   }
   const auto add_column = [&](const ast::ColumnName& column) {
-    const uint32_t index = resolve_column(column);
+    const uint32_t index = resolve_column(column, /*is_inserted=*/true);
     const size_t first_use = absl::c_find(indexes, index) - indexes.begin();
     if (first_use < indexes.size() && !(column.part && columns[first_use].part)) {
       throw_at_position(column.position, SqlState::kDuplicateColumn,

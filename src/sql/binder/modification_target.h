@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/binder/relation_uses.h"
 #include "sql/binder/statement_state.h"
 
 namespace tessera {
@@ -18,6 +19,12 @@ class ModificationTarget {
 
   // Returns BoundUpdate::view_rows. A view with an INSTEAD OF trigger is its own "table".
   [[nodiscard]] std::unique_ptr<BoundSelect> bind_view_rows(StatementState& state) const;
+  // Call it after all clauses of the statement have been bound.
+  [[nodiscard]] BoundPolicies bind_policies(StatementState& state) const;
+  // Whether the clauses so far read a column.
+  [[nodiscard]] bool reads_rows() const {
+    return column_uses_ == nullptr || std::ranges::count(column_uses_->reads, true) > 0;
+  }
   // Adds the names of the columns to `scope`.
   void add_to_scope(Scope& scope, std::string_view alias) const;
   // Returns `where`, which can be null, restricted to the rows of the view.
@@ -40,7 +47,13 @@ class ModificationTarget {
              value->type.domain == table_->columns[index].type.domain;
     });
   }
-  [[nodiscard]] uint32_t resolve_column(const ast::ColumnName& column) const;
+  // Requires SELECT on the whole relation.
+  void record_row_read() const {
+    if (column_uses_ != nullptr) column_uses_->reads.back() = true;
+  }
+  // Records an update of the column, or with `is_inserted` an insertion.
+  [[nodiscard]] uint32_t resolve_column(const ast::ColumnName& column,
+                                        bool is_inserted = false) const;
   // An empty list stands for all columns, or for the first `max_count` of a view.
   [[nodiscard]] std::vector<uint32_t> resolve_columns(std::span<const ast::ColumnName> columns,
                                                       size_t max_count = SIZE_MAX) const;
@@ -56,8 +69,11 @@ class ModificationTarget {
   ExpressionPtr view_condition_;
   // Its `uses` are those of a new body, which include the assigned columns.
   Scope::ColumnAccess access_ = Scope::kFullAccess;
-  // See RelationUse. It can be null.
-  std::deque<bool>* column_reads_ = nullptr;
+  // The view whose query names `table_`, or null.
+  const RelationDescriptor* reading_view_ = nullptr;
+  Privileges privileges_;
+  // See RelationUse. It is null without BindingContext::relation_uses.
+  ColumnUses* column_uses_ = nullptr;
 };
 
 }  // namespace tessera

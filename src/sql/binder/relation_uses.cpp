@@ -41,30 +41,40 @@ void record_through_views(const BindingContext& context, const RelationUse& use)
 
 }  // namespace
 
-void record_relation_read(StatementState& state, const ast::TableName& name,
-                          const RelationDescriptor& relation) {
-  if (state.context.relation_uses == nullptr) return;
-  state.context.relation_uses->push_back(
-      {.relation = &relation,
-       .view = state.expanding_views.empty() ? nullptr : state.expanding_views.back(),
-       .privileges = kSelectPrivilege,
-       .syntax = &name});
+std::deque<bool>* record_relation_read(StatementState& state, const ast::TableName& name,
+                                       const RelationDescriptor& relation) {
+  if (state.context.relation_uses == nullptr) return nullptr;
+  // The scopes of a new view's query report to its recorder instead.
+  const auto columns = state.view_recorder == nullptr && relation.version != 0
+                           ? std::make_shared<ColumnUses>(relation.columns.size())
+                           : nullptr;
+  state.context.relation_uses->push_back({.relation = &relation,
+                                          .view = state.find_reading_view(),
+                                          .privileges = kSelectPrivilege,
+                                          .syntax = &name,
+                                          .columns = columns});
+  return columns ? &columns->reads : nullptr;
 }
 
-std::deque<bool>* record_relation_write(StatementState& state, const RelationDescriptor& relation,
-                                        Privileges privileges, size_t first_use_index) {
+ColumnUses* record_relation_write(StatementState& state, const RelationDescriptor& relation,
+                                  Privileges privileges, std::optional<size_t> first_use_index) {
   if (state.context.relation_uses == nullptr) return nullptr;
-  const auto column_reads = std::make_shared<std::deque<bool>>(relation.columns.size());
+  const auto columns = std::make_shared<ColumnUses>(relation.columns.size());
+  const RelationUse write{.relation = &relation,
+                          .privileges = privileges,
+                          .column_reads = {columns, &columns->reads},
+                          .columns = columns};
+  if (!first_use_index) return state.context.relation_uses->emplace_back(write).columns.get();
   // Each updatable view has one FROM item, which is bound before its subqueries.
   const RelationDescriptor* source = &relation;
-  for (RelationUse& use : std::span(*state.context.relation_uses).subspan(first_use_index)) {
+  for (RelationUse& use : std::span(*state.context.relation_uses).subspan(*first_use_index)) {
     // Other writes evaluate the view's condition on stored rows, whose values an error can reveal.
     if (privileges != kInsertPrivilege || use.view != source) break;
-    use.view_column_reads = column_reads;
+    use.view_column_reads = write.column_reads;
     source = use.relation;
   }
-  record_through_views(state.context, {&relation, nullptr, privileges, column_reads});
-  return column_reads.get();
+  record_through_views(state.context, write);
+  return columns.get();
 }
 
 void record_row_locks(StatementState& state, const ast::SelectStatement& select,
@@ -75,7 +85,10 @@ void record_row_locks(StatementState& state, const ast::SelectStatement& select,
     visit_source_tables(item, locking.tables, [&](const ast::TableName& name) {
       const auto use = std::ranges::find(uses->rbegin(), uses->rend(), &name, &RelationUse::syntax);
       if (use == uses->rend()) return;
-      record_through_views(state.context, {use->relation, use->view, kUpdatePrivilege});
+      record_through_views(state.context, {.relation = use->relation,
+                                           .view = use->view,
+                                           .privileges = kUpdatePrivilege,
+                                           .columns = std::make_shared<ColumnUses>(0)});
     });
   }
 }

@@ -13,6 +13,17 @@ namespace tessera {
 struct Expression;
 struct StatementState;
 
+// The columns whose privileges can replace those on their relation.
+struct ColumnUses {
+  explicit ColumnUses(size_t column_count)
+      : reads(column_count + 1), insertions(column_count), updates(column_count) {}
+
+  // The last element stands for a read that no column privilege covers, such as that of ctid.
+  std::deque<bool> reads;
+  std::deque<bool> insertions;
+  std::deque<bool> updates;
+};
+
 // One use of a relation. The descriptors are those of the BindingContext.
 struct RelationUse {
   // Null for the use of a function.
@@ -34,14 +45,17 @@ struct RelationUse {
   // If set, a leaf of the expression that calls the function. Rewritten expressions share their
   // leaves, so it expires only if the planner removes the call.
   std::optional<std::weak_ptr<const Expression>> call_leaf{};
+  // Null if only privileges on the whole relation suffice.
+  std::shared_ptr<ColumnUses> columns = nullptr;
 };
 
-void record_relation_read(StatementState& state, const ast::TableName& name,
-                          const RelationDescriptor& relation);
-// Returns the flags that the target's scope must set, or null if nothing is recorded. The uses
-// in the query of a view `relation` start at `first_use_index`.
-std::deque<bool>* record_relation_write(StatementState& state, const RelationDescriptor& relation,
-                                        Privileges privileges, size_t first_use_index);
+// Returns the flags that the relation's scope must set, or null if nothing is recorded.
+std::deque<bool>* record_relation_read(StatementState& state, const ast::TableName& name,
+                                       const RelationDescriptor& relation);
+// The same for a target. The uses in the query of a view `relation` start at `first_use_index`.
+// Without that index, the relations below the view are not modified.
+ColumnUses* record_relation_write(StatementState& state, const RelationDescriptor& relation,
+                                  Privileges privileges, std::optional<size_t> first_use_index);
 // `select` has a locking clause, and its FROM has been bound.
 void record_row_locks(StatementState& state, const ast::SelectStatement& select,
                       const ast::LockingClause& locking);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "catalog/routines.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
@@ -200,11 +201,9 @@ std::shared_ptr<const UserFunction> resolve_routine_types(const RoutineArguments
                              : intern_record_type(std::move(outputs));
   // A parameter has the collation of the call, unless the body was bound at its creation.
   if (definition.body_form != RoutineDefinition::BodyForm::kString) return function;
+  const Collation collation = make_implicit(derive_collation(TypeId::kText, call.values).collation);
   for (DataType& type : types) {
-    for (const ExpressionPtr& value : call.values) {
-      if (has_ascii_letters(value->type.collation) && is_collatable_type(type.id))
-        type.collation = Collation::kC;
-    }
+    if (collation != Collation::kDefault && is_collatable_type(type.id)) type.collation = collation;
   }
   return function;
 }

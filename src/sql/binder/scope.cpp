@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/binder/row_address.h"
 
 namespace tessera {
 namespace {
@@ -43,6 +44,8 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
                  .first_column = column_count_,
                  .row_source = access.has_original_row ? nullptr : &relation};
   if (alias.empty()) entry.schema = source != nullptr ? source->local_name.schema : relation.schema;
+  if (access.uses != nullptr && access.uses->size() > relation.columns.size())
+    entry.is_row_used = &access.uses->back();
   const size_t column_offset = columns_.size();
   columns_.reserve(column_offset + relation.columns.size());
   int16_t column_number = 0;
@@ -83,6 +86,7 @@ void Scope::add_derived_table(std::string_view alias, std::span<const ResultColu
   for (const ResultColumn& column : columns) {
     columns_.push_back({alias, column.name, column.type, column.relation_oid, column.column_number,
                         /*needs_qualifier=*/false, column_count_++, nullptr});
+    columns_.back().type.collation = make_implicit(column.type.collation);
   }
   finish_relation({alias}, column_offset, column_aliases);
 }
@@ -214,8 +218,40 @@ const Scope::Column* Scope::find_column(const ast::Expression& reference) const 
   return match;
 }
 
+ExpressionPtr Scope::find_row_address(const ast::Expression& reference) const {
+  const bool is_table_oid = reference.text == "tableoid";
+  if (reference.text != "ctid" && !is_table_oid) return nullptr;
+  const Relation* qualified =
+      reference.qualifier.empty()
+          ? nullptr
+          : find_relation(reference.qualifier, get_column_schema(reference));
+  ExpressionPtr address;
+  for (const Relation& relation : get_relations().subspan(visible_start_.relation_offset)) {
+    if (!relation.has_row_address || relation.name.empty() ||
+        (!reference.qualifier.empty() && &relation != qualified))
+      continue;
+    if (address)
+      throw SqlError(SqlState::kAmbiguousColumn, R"(column reference "{}" is ambiguous)",
+                     reference.text);
+    address = is_table_oid ? make_table_oid(relation) : make_row_address(relation);
+    // It reveals the primary key and a hash of the row, so no column privilege covers it. A view
+    // depends on only one column.
+    if (relation.is_row_used != nullptr) *relation.is_row_used = true;
+    const auto column = std::ranges::find_if(columns_, [&](const Column& candidate) {
+      const uint32_t index = candidate.index - relation.first_column;
+      const RelationDescriptor& table = *relation.table;
+      return candidate.is_used != nullptr &&
+             (table.primary_key.empty() ? index < table.columns.size()
+                                        : index == table.primary_key[0]);
+    });
+    if (column != columns_.end()) *column->is_used = true;
+  }
+  return address;
+}
+
 ExpressionPtr Scope::find_value(const ast::Expression& reference) const {
   if (const Column* column = find_column(reference)) return column->make_value();
+  if (ExpressionPtr address = find_row_address(reference)) return address;
   const bool is_qualified = !reference.qualifier.empty();
   const bool has_relation =
       is_qualified ? find_relation(reference.qualifier, get_column_schema(reference)) != nullptr
@@ -279,6 +315,7 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
     for (; index < table->columns.size(); ++index) {
       const ColumnDescriptor& column = table->columns[index];
       if (column.is_dropped) continue;
+      if (relation->is_row_used != nullptr) *relation->is_row_used = true;
       row.columns.push_back(
           {.name = column.name, .type = column.type, .index = relation->first_column + index});
     }

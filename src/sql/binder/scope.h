@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <span>
@@ -114,6 +115,10 @@ class Scope {
     std::optional<DataType> function_row_type{};
     // It is a function with a composite result type and WITH ORDINALITY.
     bool has_numbered_rows = false;
+    // See row_address.h.
+    bool has_row_address = false;
+    // The last element of ColumnUses::reads, or null.
+    bool* is_row_used = nullptr;
   };
   struct WholeRow {
     std::vector<Column> columns;
@@ -180,6 +185,15 @@ class Scope {
   void validate_relation_names(Mark start, Mark middle) const;
   // Hides the names before `start`, until the next call.
   void set_visible_start(Mark start) { visible_start_ = start; }
+  // Hides the names of the first relation, which is a table.
+  void hide_first_relation() {
+    const auto is_source_column = [&](const Column& column) {
+      return column.relation_name != relations_[0].name;
+    };
+    visible_start_ = {
+        static_cast<size_t>(std::ranges::find_if(columns_, is_source_column) - columns_.begin()),
+        1};
+  }
   void add_common_table(CommonTableName& name) { common_tables_.push_back(&name); }
 
   [[nodiscard]] const Scope* get_parent() const { return parent_; }
@@ -214,6 +228,8 @@ class Scope {
  private:
   void finish_relation(Relation relation, size_t column_offset,
                        std::span<const std::string> column_aliases);
+  // Returns null unless `reference` is the ctid of a table of this level.
+  [[nodiscard]] ExpressionPtr find_row_address(const ast::Expression& reference) const;
   // Returns null if an unqualified name is unknown.
   [[nodiscard]] ExpressionPtr find_value(const ast::Expression& reference) const;
 

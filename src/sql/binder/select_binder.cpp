@@ -8,6 +8,7 @@
 #include "sql/binder/errors.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/grouping.h"
+#include "sql/binder/linguistic_order.h"
 #include "sql/binder/relation_uses.h"
 #include "sql/binder/select_list.h"
 #include "sql/binder/set_function_levels.h"
@@ -47,14 +48,14 @@ class SelectBinder {
         from_(state, outer_scope),
         windows_(state, from_.get_scope(), select.windows, aggregates_) {}
 
-  BoundSelect bind_clauses() {
+  BoundSelect bind_clauses(bool is_locked) {
     if (state_.cte_depth > 0 && !syntax_.from.empty()) state_.count_plan_level();
     const absl::Cleanup restore_inlining =
         [this, was_forbidden = std::exchange(state_.forbids_inlining, false)] {
           state_.forbids_inlining = was_forbidden;
         };
     const bool has_grouping_sets = !syntax_.grouping_sets.empty();
-    select_.source = from_.bind_source(syntax_);
+    select_.source = from_.bind_source(syntax_, is_locked);
     state_.forbids_inlining = has_grouping_sets;
     bind_outputs();
     state_.forbids_inlining = false;
@@ -84,6 +85,7 @@ class SelectBinder {
     finish_grouping();
     separate_nested_calls(select_);
     if (syntax_.locking) bind_locking(*syntax_.locking);
+    apply_linguistic_order(state_.builder, sort_key_types_, select_);
     return std::move(select_);
   }
 
@@ -138,7 +140,9 @@ class SelectBinder {
   }
 
   // Returns the index of the output for a key of `clause`, which is added if necessary.
-  uint32_t bind_output_key(const ast::Expression& syntax, std::string_view clause) {
+  // Its type can have another collation than that output.
+  std::pair<uint32_t, DataType> bind_output_key(const ast::Expression& syntax,
+                                                std::string_view clause) {
     std::optional<uint32_t> index = find_output(syntax, clause);
     if (!index) {
       ExpressionPtr key = make_binder(get_output_rules(clause)).bind_expression(syntax);
@@ -148,10 +152,12 @@ class SelectBinder {
             .with_detail("Only result column names can be used, not expressions or functions.");
       }
       prepare_key(key);
-      index = add_distinct_expression(std::move(key), select_.outputs);
+      index = add_distinct_expression(key, select_.outputs);
+      prepare_key(select_.outputs[*index]);
+      return {*index, key->type};
     }
     prepare_key(select_.outputs[*index]);
-    return *index;
+    return {*index, select_.outputs[*index]->type};
   }
 
   // The keys that ORDER BY lacks are appended to it.
@@ -160,7 +166,7 @@ class SelectBinder {
     const size_t explicit_key_count = select_.order_by.size();
     for (const ast::Expression& key : syntax_.distinct_on) {
       const uint32_t index =
-          run_at_position(key.position, [&] { return bind_output_key(key, "DISTINCT ON"); });
+          run_at_position(key.position, [&] { return bind_output_key(key, "DISTINCT ON").first; });
       if (!absl::c_linear_search(keys, index)) keys.push_back(index);
       add_sort_key({.output_index = index});
     }
@@ -180,12 +186,13 @@ class SelectBinder {
   }
 
   void bind_sort_key(const ast::SortItem& item) {
-    const uint32_t index = bind_output_key(item.expression, "ORDER BY");
+    const auto [index, type] = bind_output_key(item.expression, "ORDER BY");
     if (syntax_.is_distinct && index >= select_.columns.size()) {
       throw SqlError(SqlState::kInvalidColumnReference,
                      "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
     add_sort_key({index, item.is_descending, item.nulls_first});
+    sort_key_types_.resize(select_.order_by.size(), type);
   }
 
   void bind_group_by() {
@@ -300,6 +307,13 @@ class SelectBinder {
       }
     }
     ++state_.locking_clause_count;
+    if (locking.policy.wait_policy != LockWaitPolicy::kWait) {
+      ++state_.nonblocking_clause_count;
+      for (const Scope::Relation& relation : get_scope().get_relations()) {
+        if (relation.table != nullptr)
+          state_.nonblocking_relation_ids.push_back(relation.table->id);
+      }
+    }
     record_row_locks(state_, syntax_, locking);
     // WITH queries are not locked.
     if (std::holds_alternative<CteScanNode>(select_.source) && locking.tables.empty()) return;
@@ -321,6 +335,12 @@ class SelectBinder {
             .with_hint("Name the tables to lock after OF.");
       }
       if (relation.table != nullptr && (is_named || locking.tables.empty())) {
+        if (from_.is_restricted(relation.first_column)) {
+          throw SqlError(
+              SqlState::kFeatureNotSupported,
+              R"(FOR UPDATE of table "{}" with row-level security is not supported in a join)",
+              relation.table->name);
+        }
         select_.locked_tables.push_back(relation.first_column);
       }
     }
@@ -330,6 +350,8 @@ class SelectBinder {
   const ast::SelectStatement& syntax_;
   FromClause from_;
   BoundSelect select_;
+  // For the keys of `select_.order_by` that ORDER BY has.
+  std::vector<DataType> sort_key_types_;
   ExpressionList group_keys_;
   // For the index of each output that a grouping set names, its index in `group_keys_`.
   std::map<uint32_t, uint32_t> output_keys_;
@@ -343,8 +365,9 @@ class SelectBinder {
 BoundSelect bind_untyped_select(StatementState& state, const ast::SelectStatement& select,
                                 const Scope* outer_scope) {
   check_stack_depth();
+  const bool is_locked = std::exchange(state.is_source_locked, false);
   const WithScope with(state, select.with, outer_scope);
-  return SelectBinder(state, select, &with.get_scope()).bind_clauses();
+  return SelectBinder(state, select, &with.get_scope()).bind_clauses(is_locked);
 }
 
 BoundSelect bind_select(StatementState& state, const ast::SelectStatement& select,

@@ -80,7 +80,9 @@ std::string derive_column_name(const StatementState& state, const ast::Expressio
   if (!name.empty()) return std::string(name);
   if (expression.kind == Syntax::kSubscript || expression.kind == Syntax::kCollate)
     return derive_column_name(state, expression.arguments[0]);
-  if (expression.kind == Syntax::kCast) return expression.type->name;
+  // The cast that stands for a bit string constant has no type name in the text.
+  if (expression.kind == Syntax::kCast && expression.type->position >= 0)
+    return expression.type->name;
   const bool is_case =
       expression.kind == Syntax::kSearchedCase || expression.kind == Syntax::kSimpleCase;
   return is_case ? "case" : "?column?";

@@ -83,6 +83,10 @@ struct StatementState {
   uint32_t work_table_count = 0;
   // Locking clauses and modifying WITH queries.
   size_t locking_clause_count = 0;
+  // Those with NOWAIT or SKIP LOCKED.
+  size_t nonblocking_clause_count = 0;
+  // The tables in the FROM clauses of the latter.
+  std::vector<RelationId> nonblocking_relation_ids;
   // The WITH queries that are being bound.
   int cte_depth = 0;
   size_t plan_level_count = 0;
@@ -124,10 +128,23 @@ struct StatementState {
   RecordUses* record_uses = nullptr;
   // The syntax trees of all expanded views, whose names scopes borrow.
   std::forward_list<ast::SelectStatement> view_queries;
+  // The results of make_condition_owner, which are in `expanding_views` while they are bound.
+  std::forward_list<RelationDescriptor> condition_owners;
+  // A locking clause applies to the query or FROM item that is bound next.
+  bool is_source_locked = false;
+  // If not null, the next table in a FROM clause is the target of a modification through a view. It
+  // receives the result of find_reading_view.
+  const RelationDescriptor** target_view = nullptr;
 
   // Returns the view or table that stores the text being bound, or null.
   [[nodiscard]] const RelationDescriptor* find_text_owner() const {
     return expanding_views.empty() ? stored_table : expanding_views.back();
+  }
+  // Returns the view with whose rights the text being bound reads relations, or null.
+  [[nodiscard]] const RelationDescriptor* find_reading_view() const {
+    const auto view = std::ranges::find(expanding_views.rbegin(), expanding_views.rend(),
+                                        RelationKind::kView, &RelationDescriptor::kind);
+    return view == expanding_views.rend() ? nullptr : *view;
   }
   // Counts a construct that makes the plan deeper without nesting in the text. Throws 54001 beyond
   // a limit for the statement.

@@ -5,6 +5,7 @@
 #include "sql/binder/domains.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/index_definition.h"
+#include "sql/binder/linguistic_order.h"
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
@@ -89,6 +90,7 @@ ExpressionPtr bind_generation(StatementState& state, const RelationDescriptor& r
                    R"(cannot use generated column "{}" in column generation expression)",
                    relation.columns[node.index].name);
   });
+  reject_linguistic_order(*value, "a generated column");
   if (value->volatility != Volatility::kImmutable) {
     throw SqlError(SqlState::kInvalidObjectDefinition, "generation expression is not immutable");
   }

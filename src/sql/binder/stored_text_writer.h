@@ -6,6 +6,9 @@
 
 namespace tessera {
 
+// Returns CAST(x AS name) for name(x).
+ast::Expression convert_call_to_cast(const ast::Expression& call);
+
 // If `row` is a constructor that expands the row of `table`, returns it with the present columns.
 std::optional<ast::Expression> expand_table_rows(const ast::Expression& row,
                                                  const RelationDescriptor& table);

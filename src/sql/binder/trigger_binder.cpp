@@ -1,5 +1,6 @@
 #include "sql/binder/trigger_binder.h"
 
+#include "catalog/triggers.h"
 #include "sql/binder/bound_form.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/stored_expressions.h"
@@ -53,12 +54,22 @@ std::shared_ptr<const TriggerSet> bind_triggers(
       });
   std::vector<BoundTrigger> triggers;
   for (const TriggerDescriptor& trigger : relation->triggers) {
+    // A statement trigger of a partition fires only for statements that name it.
+    if ((trigger.type & kRowTrigger) == 0 && !relation->is_covered(trigger.partition_oid)) continue;
     const auto is_assigned = [&](uint32_t index) {
       return std::ranges::count(assignments, index, &Assignment::column_index) > 0 ||
              (updates_generated_columns && relation->columns[index].is_generated);
     };
     TriggerType firing_events = events & trigger.type;
     if (!trigger.columns.empty() && std::ranges::none_of(trigger.columns, is_assigned))
+      firing_events &= ~kUpdateEvent;
+    // A column that no longer exists makes the function fail.
+    const auto is_text_assigned = [&](const std::string& name) {
+      const std::optional<uint32_t> index = relation->find_column(name);
+      return !index || is_assigned(*index);
+    };
+    if (is_text_vector_trigger(trigger) &&
+        std::ranges::none_of(get_text_column_names(trigger), is_text_assigned))
       firing_events &= ~kUpdateEvent;
     if (firing_events == 0 || trigger.firing_mode == 'D') continue;
     triggers.push_back({&trigger, firing_events,
@@ -69,6 +80,12 @@ std::shared_ptr<const TriggerSet> bind_triggers(
                                   {ExpressionSite::Kind::kTriggerCondition, trigger.condition})});
   }
   if (triggers.empty()) return nullptr;
+  return create_trigger_set(context, relation, events, std::move(triggers));
+}
+
+std::shared_ptr<const TriggerSet> create_trigger_set(
+    const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation,
+    TriggerType events, std::vector<BoundTrigger> triggers) {
   const auto stored = StoredExpressionCache::load_expressions(context, relation);
   ExpressionList values;
   for (const ColumnDescriptor& column : relation->columns)

@@ -17,5 +17,8 @@ std::string define_trigger_condition(const BindingContext& context,
 std::shared_ptr<const TriggerSet> bind_triggers(
     const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation,
     TriggerType events, std::span<const Assignment> assignments = {});
+std::shared_ptr<const TriggerSet> create_trigger_set(
+    const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation,
+    TriggerType events, std::vector<BoundTrigger> triggers);
 
 }  // namespace tessera

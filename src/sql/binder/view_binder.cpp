@@ -233,7 +233,8 @@ ResolvedTable resolve_source(const BindingContext& context, const RelationDescri
   throw SqlError(SqlState::kStalePlan, R"(the sources of view "{}" have changed)", view->name);
 }
 
-BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
+void bind_stored_query(StatementState& state, const RelationDescriptor& view,
+                       absl::FunctionRef<void(const ast::SelectStatement&)> bind_query) {
   if (std::ranges::count(state.expanding_views, &view) > 0) {
     throw SqlError(SqlState::kInvalidObjectDefinition,
                    R"(infinite recursion detected in rules for relation "{}")", view.name);
@@ -263,9 +264,8 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
       [&state, outer = std::exchange(state.view_expansion, &expansion)] {
         state.view_expansion = outer;
       };
-  BoundSelect select;
   try {
-    select = bind_select(state, query, nullptr);
+    bind_query(query);
   } catch (SqlError& error) {
     error.position = 0;
     throw;
@@ -278,6 +278,13 @@ BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
   state.builder.get_catalog_literals() = std::move(outer_catalog_literals);
   state.builder.exchange_literal_enum_types(outer_enum_types);
   state.builder.exchange_lsn_tolerance(outer_lsn_tolerance);
+}
+
+BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {
+  BoundSelect select;
+  bind_stored_query(state, view, [&](const ast::SelectStatement& query) {
+    select = bind_select(state, query, nullptr);
+  });
   if (select.columns.size() != view.columns.size()) {
     throw SqlError(SqlState::kStalePlan, R"(the columns of view "{}" have changed)", view.name);
   }

@@ -96,6 +96,9 @@ ast::SelectStatement parse_view_query(const RelationDescriptor& view);
 // Like resolve_table, for a name in the query of `view`, or with null in a statement.
 ResolvedTable resolve_source(const BindingContext& context, const RelationDescriptor* view,
                              const ast::TableName& name);
+// Calls `bind_query` while the names of the query of `view` have their stored meaning.
+void bind_stored_query(StatementState& state, const RelationDescriptor& view,
+                       absl::FunctionRef<void(const ast::SelectStatement&)> bind_query);
 // Binds the query of a stored view as part of a statement.
 BoundSelect expand_view(StatementState& state, const RelationDescriptor& view);
 // Returns how the query that is being bound sees the columns of the table or view `relation`.

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/collation.h"
+#include "sql/binder/linguistic_order.h"
 #include "sql/binder/select_list.h"
 #include "sql/parser/parser.h"
 
@@ -119,7 +120,9 @@ uint32_t WindowBinder::add_window(const ast::WindowDefinition& syntax) {
   WindowNode window;
   for (const auto& key : syntax.partition_by) window.partition_keys.push_back(bind_key(key));
   for (const ast::SortItem& item : syntax.order_by) {
-    window.order_keys.push_back({bind_key(item.expression), item.is_descending, item.nulls_first});
+    const ExpressionPtr key = bind_key(item.expression);
+    window.order_keys.push_back(
+        {build_sort_key(state_.builder, key, key->type), item.is_descending, item.nulls_first});
   }
   if (syntax.frame) {
     window.frame.mode = static_cast<WindowFrame::Mode>(syntax.frame->mode);

@@ -164,6 +164,7 @@ Task<Value> evaluate_session_expression(const Expression& expression, std::span<
     if (!context.global_entry_changes.empty() && context.plan->has_user_calls)
       co_await write_global_entries(context);
     co_await evaluation.run_pending_call();
+    context.can_have_waited = true;
   }
 }
 

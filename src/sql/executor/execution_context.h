@@ -81,6 +81,9 @@ struct ExecutionContext : EvaluationContext {
   bool allows_whole_statement = false;
   // That request had ShardRequest::is_whole_statement, so it can have committed.
   bool has_sent_whole_statement = false;
+  // The statement has requested locks, called a function or trigger, or returned rows, so it can
+  // have waited for a commit that its snapshot lacks.
+  bool can_have_waited = false;
 
   [[nodiscard]] TimePoint get_time() const {
     return access != nullptr ? access->get_time() : services->get_time();

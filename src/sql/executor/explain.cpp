@@ -188,6 +188,7 @@ class NodeDescriber {
   }
   std::string operator()(const ScanNode& node) {
     columns_ = list_scan_columns(*node.relation);
+    if (node.probed_lock_mode) columns_.emplace_back("(lock state)");
     const char* direction = node.is_backward ? " Backward" : "";
     if (node.shard_row_limit != 0)
       add_property("Row Limit", {std::to_string(node.shard_row_limit)});
@@ -210,6 +211,18 @@ class NodeDescriber {
     }
     add_property("Key Columns", key_columns);
     add_expression("Filter", node.filter);
+    if (!node.inverted_indexes.empty()) {
+      Texts names;
+      for (const BoundIndex& index : node.inverted_indexes) names.push_back(index.descriptor.name);
+      return fmt::format("Inverted Index Scan using {} on {}", join_texts(names),
+                         node.relation->name);
+    }
+    Texts partition_columns;
+    for (const ColumnRestriction& restriction : node.restrictions) {
+      if (node.relation->partitioning.is_key_column(restriction.column_index))
+        partition_columns.push_back(columns_[restriction.column_index]);
+    }
+    add_property("Partitions Pruned By", partition_columns);
     if (node.reads_input_keys) return "Input Key Lookup on " + node.relation->name;
     const char* method = key_columns.empty()                                   ? "Seq Scan"
                          : equality_count == node.relation->primary_key.size() ? "Key Lookup"
@@ -301,6 +314,10 @@ class NodeDescriber {
     return fmt::format("{} on {}",
                        node.stage == TriggerNode::Stage::kRows ? "Row Triggers" : "Triggers",
                        node.triggers->relation->name);
+  }
+  std::string operator()(const MergeNode& node) {
+    columns_ = list_numbered_columns(node.change_column_count);
+    return fmt::format("Merge on {}", node.relation->name);
   }
   std::string operator()(const RelocateNode& /*node*/) { return "Move Rows Between Shards"; }
   std::string operator()(const RoutedInsertNode& node) {

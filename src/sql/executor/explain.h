@@ -42,6 +42,7 @@ struct ExplainOptions {
   bool shows_timing = true;
   std::optional<Duration> execution_time = std::nullopt;
   RowCountEstimates estimates{};
+  std::vector<std::string> suggested_indexes{};
 };
 
 // Return the lines of EXPLAIN, and the value of EXPLAIN (FORMAT JSON).

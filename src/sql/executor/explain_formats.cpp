@@ -78,6 +78,8 @@ std::vector<std::string> explain_plan(const StatementPlan& plan, uint32_t shard_
     lines.push_back(name);
     append_lines(root, "  ->  ", options, lines);
   }
+  for (const std::string& statement : options.suggested_indexes)
+    lines.push_back("Suggested Index: " + statement);
   if (options.execution_time) {
     lines.push_back(
         fmt::format("Execution Time: {:.3f} ms", convert_to_milliseconds(*options.execution_time)));
@@ -94,6 +96,7 @@ std::string explain_plan_as_json(const StatementPlan& plan, uint32_t shard_count
     subplan["Subplan Name"] = name;
     result["Plan"]["Plans"].push_back(std::move(subplan));
   }
+  if (!options.suggested_indexes.empty()) result["Suggested Indexes"] = options.suggested_indexes;
   if (options.execution_time)
     result["Execution Time"] = convert_to_milliseconds(*options.execution_time);
   return Json::array({result}).dump(2, ' ', false, Json::error_handler_t::replace);

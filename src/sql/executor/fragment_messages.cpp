@@ -19,6 +19,26 @@ void encode_integer(uint64_t number, std::string& output) {
 
 int64_t decode_integer(std::string_view& input) { return decode_value(input).get_integer(); }
 
+constexpr double SearchSettings::* kThresholds[] = {
+    &SearchSettings::similarity_threshold, &SearchSettings::word_similarity_threshold,
+    &SearchSettings::strict_word_similarity_threshold};
+
+// The defaults are a single 0.
+void encode_search_settings(const SearchSettings& settings, std::string& output) {
+  if (settings == SearchSettings{}) return encode_integer(0, output);
+  encode_integer(settings.configuration_oid, output);
+  for (const auto threshold : kThresholds)
+    encode_value(Value::from_float(settings.*threshold), output);
+}
+
+void decode_search_settings(std::string_view& input, SearchSettings& settings) {
+  settings = {};
+  const int64_t configuration_oid = decode_integer(input);
+  if (configuration_oid == 0) return;
+  settings.configuration_oid = configuration_oid;
+  for (const auto threshold : kThresholds) settings.*threshold = decode_value(input).get_float();
+}
+
 // A result is a SQLSTATE, followed by its values if that is 0 and by a message otherwise. A value
 // count of -1 stands for an unrestricted result.
 void encode_subquery_result(const SubqueryResult& result, std::string& output) {
@@ -73,6 +93,7 @@ std::string encode_arguments(const Fragment& fragment, ExecutionContext& context
                      static_cast<int>(functions.styles.date_order) << 2 |
                      static_cast<int>(functions.styles.has_iso_intervals) << 4,
                  output);
+  encode_search_settings(functions.search_settings, output);
   encode_integer(functions.generate_random_bits(), output);
   encode_integer(functions.generate_random_bits(), output);
   for (const uint32_t index : fragment.parameter_indexes) {
@@ -106,6 +127,7 @@ void decode_arguments(std::string_view arguments, const FragmentProgram& program
   const int64_t style_bits = decode_integer(arguments);
   functions.styles = {static_cast<DateFormat>(style_bits & 3),
                       static_cast<DateOrder>(style_bits >> 2 & 3), (style_bits & 16) != 0};
+  decode_search_settings(arguments, functions.search_settings);
   // All event loops of a request get the same seed. Their shards are disjoint, so hashing it with
   // the first shard gives each its own random sequence.
   const int64_t seed[] = {decode_integer(arguments), decode_integer(arguments)};

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "sql/executor/index/index_entries.h"
+#include "sql/executor/partition_routing.h"
 #include "sql/executor/restrictions.h"
 #include "types/distribution.h"
 #include "types/key_codec.h"
@@ -101,7 +102,29 @@ KeyRangeSelection::KeyRangeSelection(const ScanNode& scan, ExecutionContext& con
         {find_restriction(scan, index), table.columns[index].type.id, nullptr,
          table.is_hash_distributed() && index == table.placement.distribution_column});
   }
-  if (!columns.empty()) select_ranges(scan, columns, /*is_unique=*/true);
+  if (table.partitioning) {
+    select_partition_ranges(scan, columns);
+  } else if (!columns.empty()) {
+    select_ranges(scan, columns, /*is_unique=*/true);
+  }
+}
+
+void KeyRangeSelection::select_partition_ranges(const ScanNode& scan, const KeyColumns& columns) {
+  ranges_.clear();
+  for (const uint32_t number : select_partitions(scan, context_))
+    ranges_.push_back({.start = encode_storage_number(number)});
+  select_ranges(scan, columns, /*is_unique=*/!columns.empty());
+  if (has_range_shards()) return;
+  // Whole partitions with consecutive numbers take one seek.
+  for (KeyRange& range : std::exchange(ranges_, {})) {
+    const bool is_adjacent = !ranges_.empty() && range.start.size() == kStorageNumberSize &&
+                             ranges_.back().end == range.start;
+    if (is_adjacent) {
+      ranges_.back().end = std::move(range.end);
+    } else {
+      ranges_.push_back(std::move(range));
+    }
+  }
 }
 
 KeyRangeSelection::KeyRangeSelection(const ScanNode& scan, const IndexAccess& access,
@@ -135,6 +158,10 @@ void KeyRangeSelection::select_ranges(const ScanNode& scan, const KeyColumns& co
 void KeyRangeSelection::append_key_columns(const KeyColumns& columns, bool is_unique) {
   for (const KeyColumn& column : columns) {
     const ColumnRestriction* restriction = column.restriction;
+    if (const std::optional<ValueList> values = list_short_range(column)) {
+      append_key_column(*values, column);
+      continue;
+    }
     if (!has_values(restriction, context_)) {
       if (restriction == nullptr || !restriction->is_null) return apply_bounds(column);
       append_key_column(ValueList(1), column);
@@ -157,6 +184,25 @@ void KeyRangeSelection::append_key_columns(const KeyColumns& columns, bool is_un
   has_all_key_values_ = true;
   if (!is_unique) return apply_bounds({});
   for (KeyRange& range : ranges_) range.is_single_key = true;
+}
+
+std::optional<ValueList> KeyRangeSelection::list_short_range(const KeyColumn& column) const {
+  constexpr size_t kMaxValueCount = 256;
+  if (!column.is_distribution_column || column.index_key != nullptr ||
+      is_equality(column.restriction) || ranges_.size() != 1 || context_.access == nullptr ||
+      context_.access->get_shards().size() == 1) {
+    return std::nullopt;
+  }
+  const std::optional<ValueList> values =
+      list_range_values(column.restriction, column.type, kMaxValueCount, context_);
+  if (!values) return std::nullopt;
+  ValueList local_values;
+  std::ranges::copy_if(*values, std::back_inserter(local_values), [&](const Value& value) {
+    return find_shard_index(context_.access->get_shards(),
+                            get_shard_for_value(value, context_.shard_count))
+        .has_value();
+  });
+  return local_values;
 }
 
 void KeyRangeSelection::append_key_column(std::span<const Value> values, const KeyColumn& column) {
@@ -215,6 +261,27 @@ std::vector<KeyRange> KeyRangeSelection::take_ranges(ShardId shard_id) {
     ranges.push_back(std::move(ranges_[index]));
   }
   return ranges;
+}
+
+std::vector<ShardKey> KeyRangeSelection::list_single_keys() const {
+  std::vector<ShardKey> keys(ranges_.size());
+  for (const auto& [shard_id, index] : range_shards_) {
+    if (const auto shard_index = find_shard_index(context_.access->get_shards(), shard_id))
+      keys[index] = {*shard_index, ranges_[index].start};
+  }
+  std::erase_if(keys, [](const ShardKey& key) { return key.key.data() == nullptr; });
+  return keys;
+}
+
+void KeyRangeSelection::remove_keys_before(const std::string& key, bool is_backward) {
+  const auto range = std::ranges::upper_bound(ranges_, key, {}, &KeyRange::start) - 1;
+  if (is_backward) {
+    range->end = key + '\0';
+    ranges_.erase(range + 1, ranges_.end());
+  } else {
+    range->start = key;
+    ranges_.erase(ranges_.begin(), range);
+  }
 }
 
 std::vector<KeyRange> KeyRangeSelection::copy_numbered_ranges(std::string_view input) const {

@@ -2,13 +2,16 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <span>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "common/key_range.h"
+#include "common/shard_search.h"
 #include "sql/executor/execution_context.h"
+#include "sql/executor/restrictions.h"
 
 namespace tessera {
 
@@ -29,6 +32,12 @@ class KeyRangeSelection {
   [[nodiscard]] bool has_range_shards() const { return !range_shards_.empty(); }
   // Returns the ranges that can have rows on `shard_id`. Call it once for each shard of a request.
   std::vector<KeyRange> take_ranges(ShardId shard_id);
+  // Returns the keys on the request's shards, in order. Requires has_range_shards, and that each
+  // range is a single key.
+  [[nodiscard]] std::vector<ShardKey> list_single_keys() const;
+  // Removes the keys that precede `key` in a direction. One of the ranges contains `key`, and
+  // has_range_shards is false.
+  void remove_keys_before(const std::string& key, bool is_backward);
   // Returns the ranges whose indexes are encoded in `input`.
   [[nodiscard]] std::vector<KeyRange> copy_numbered_ranges(std::string_view input) const;
 
@@ -45,7 +54,11 @@ class KeyRangeSelection {
 
   // `is_unique` tells that values for all `columns` are a whole key, unless one is NULL.
   void select_ranges(const ScanNode& scan, const KeyColumns& columns, bool is_unique);
+  void select_partition_ranges(const ScanNode& scan, const KeyColumns& columns);
   void append_key_columns(const KeyColumns& columns, bool is_unique);
+  // Returns those values of a short range of the distribution column that the request's shards
+  // can have, or nothing for any other restriction.
+  [[nodiscard]] std::optional<ValueList> list_short_range(const KeyColumn& column) const;
   // Extends each range, whose `start` is a key prefix, with each of `values`.
   void append_key_column(std::span<const Value> values, const KeyColumn& column);
   // Gives each range an end. `column` follows the prefix.

@@ -135,6 +135,9 @@ class OperatorFactory {
   OperatorPtr operator()(const TriggerNode& /*trigger*/) {
     return create_trigger_operator(node_, create_input(), context_);
   }
+  OperatorPtr operator()(const MergeNode& /*merge*/) {
+    return create_merge_actions_operator(node_, create_input(), context_);
+  }
   OperatorPtr operator()(const RelocateNode& /*relocate*/) {
     return create_relocate_operator(node_, create_input(), context_);
   }

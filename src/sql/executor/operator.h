@@ -124,6 +124,10 @@ OperatorPtr create_global_upsert_operator(const PlanNode& node, OperatorPtr inpu
 OperatorPtr create_conflict_input_operator(const ConflictAction& action, OperatorPtr input,
                                            ExecutionContext& context);
 
+// merge_actions_operator.cpp. `node` is a MergeNode, and `input` is its first input.
+OperatorPtr create_merge_actions_operator(const PlanNode& node, OperatorPtr input,
+                                          ExecutionContext& context);
+
 // relocate_operator.cpp. `node` is a RelocateNode, and `input` is its first input.
 OperatorPtr create_relocate_operator(const PlanNode& node, OperatorPtr input,
                                      ExecutionContext& context);

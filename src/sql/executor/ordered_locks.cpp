@@ -42,7 +42,8 @@ Task<std::vector<RowLocation>> read_row_locations(const PlanNode& node,
                      make_plan_node(ScanNode{.relation = scan.relation,
                                              .filter = scan.filter,
                                              .restrictions = scan.restrictions,
-                                             .index = scan.index}));
+                                             .index = scan.index,
+                                             .inverted_indexes = scan.inverted_indexes}));
   const Fragment fragment = encode_fragment(*root, scan.relation);
   for (ShardInput& shard : shards) shard = {.shard_id = shard.shard_id};
   const std::unique_ptr<ShardStream> stream =

@@ -22,39 +22,38 @@ bool uses_subquery(const ColumnRestriction& restriction) {
          std::ranges::any_of(restriction.equal_values, has_subquery);
 }
 
-bool is_integer_range(const ColumnRestriction* restriction, const RelationDescriptor& relation) {
+bool is_integer_range(const ColumnRestriction* restriction, TypeId column_type) {
   return restriction != nullptr && restriction->lower_bound && restriction->upper_bound &&
-         is_integer_type(relation.columns[restriction->column_index].type.id);
+         is_integer_type(column_type);
 }
 
-// Adds the shards of the values between the bounds of an integer range. Returns false unless there
-// are fewer such values than shards.
-bool add_range_shards(const ColumnRestriction& restriction, ExecutionContext& context,
-                      ShardList& shards) {
+}  // namespace
+
+std::optional<ValueList> list_range_values(const ColumnRestriction* restriction, TypeId column_type,
+                                           size_t max_value_count, ExecutionContext& context) {
+  if (!is_integer_range(restriction, column_type)) return std::nullopt;
   const auto evaluate_bound = [&](const ExpressionPtr& bound) -> std::optional<Value> {
     if (has_subquery(bound)) return std::nullopt;
     try {
       return convert_value_exactly(evaluate_expression(*bound, {}, context), bound->type.id,
                                    TypeId::kInt8);
     } catch (const SqlError&) {
-      // The workers decide whether the statement fails.
+      // The key range of the scan decides whether the statement fails.
       return std::nullopt;
     }
   };
-  const std::optional<Value> lower = evaluate_bound(restriction.lower_bound);
-  const std::optional<Value> upper = evaluate_bound(restriction.upper_bound);
-  if (!lower || !upper) return false;
-  const Int128 first = Int128{lower->get_integer()} + (restriction.is_lower_inclusive ? 0 : 1);
-  const Int128 last = Int128{upper->get_integer()} - (restriction.is_upper_inclusive ? 0 : 1);
-  if (last - first >= context.shard_count) return false;
-  for (Int128 value = first; value <= last; ++value) {
-    shards.push_back(
-        get_shard_for_value(Value::from_integer(static_cast<int64_t>(value)), context.shard_count));
-  }
-  return true;
+  const std::optional<Value> lower = evaluate_bound(restriction->lower_bound);
+  const std::optional<Value> upper = evaluate_bound(restriction->upper_bound);
+  if (!lower || !upper) return std::nullopt;
+  const Int128 first = Int128{lower->get_integer()} + (restriction->is_lower_inclusive ? 0 : 1);
+  const Int128 last = Int128{upper->get_integer()} - (restriction->is_upper_inclusive ? 0 : 1);
+  if (last - first >= static_cast<Int128>(max_value_count)) return std::nullopt;
+  ValueList values;
+  values.reserve(first <= last ? static_cast<size_t>(last - first + 1) : 0);
+  for (Int128 value = first; value <= last; ++value)
+    values.push_back(Value::from_integer(static_cast<int64_t>(value)));
+  return values;
 }
-
-}  // namespace
 
 ValueList evaluate_equal_values(const ColumnRestriction& restriction, TypeId column_type,
                                 ExecutionContext& context) {
@@ -132,7 +131,9 @@ bool can_omit_shards(const ScanNode& scan) {
   const RelationDescriptor& relation = *scan.relation;
   const ColumnRestriction* restriction =
       find_restriction(scan, relation.placement.distribution_column);
-  return is_equality(restriction) || is_integer_range(restriction, relation);
+  return is_equality(restriction) ||
+         is_integer_range(restriction,
+                          relation.columns[relation.placement.distribution_column].type.id);
 }
 
 ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
@@ -153,8 +154,12 @@ ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
         // Without subquery results, the call that has them decides.
         if (has_subquery_results && !is_never_true(scan.filter, context)) throw;
       }
-    } else if (!is_integer_range(restriction, relation) ||
-               !add_range_shards(*restriction, context, shards)) {
+    } else if (const auto values =
+                   list_range_values(restriction, relation.columns[column_index].type.id,
+                                     context.shard_count, context)) {
+      for (const Value& value : *values)
+        shards.push_back(get_shard_for_value(value, context.shard_count));
+    } else {
       shards.resize(context.shard_count);
       std::iota(shards.begin(), shards.end(), 0);
       return shards;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "sql/executor/execution_context.h"
@@ -48,5 +49,10 @@ bool can_omit_shards(const ScanNode& scan);
 // A restriction that uses a subquery or a variable is ignored unless `has_subquery_results`.
 ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
                         bool has_subquery_results = true);
+
+// Returns the values between the bounds of `restriction`, which can be null, if it is a range of at
+// most `max_value_count` integers.
+std::optional<ValueList> list_range_values(const ColumnRestriction* restriction, TypeId column_type,
+                                           size_t max_value_count, ExecutionContext& context);
 
 }  // namespace tessera

@@ -46,7 +46,7 @@ struct ShardRequest {
   // Must outlive the stream. Workers cache its decoded form by content.
   std::string_view program;
   std::string arguments;
-  // Distinct shards; at least one.
+  // Distinct shards. A program without locks can have none, and then runs on all shards.
   std::vector<ShardInput> shards;
   // The relation that the program uses. A shard with another version throws kStalePlan.
   RelationVersion relation;
@@ -101,6 +101,8 @@ class ShardStream {
   [[nodiscard]] virtual size_t count_open_calls() const { return 0; }
 };
 
+class LockAttempts;
+
 // A coordinator's access to the shards for one statement of one transaction.
 class ShardDispatcher {
  public:
@@ -122,6 +124,8 @@ class ShardDispatcher {
   // True after a deadlock: the statement should lock rows in their input order or in key order, one
   // shard at a time.
   [[nodiscard]] virtual bool requires_lock_order() const { return false; }
+  // Null unless the statement runs under READ COMMITTED, and has taken its own snapshot.
+  [[nodiscard]] virtual LockAttempts* find_lock_attempts() { return nullptr; }
   // Whether the statement's writes to the table and its indexes can use ShardRequest::is_load.
   [[nodiscard]] virtual bool is_loading(RelationId /*table_id*/) const { return false; }
   // Lets other sessions run if this one has used its time slice. Throws if the statement has been

@@ -77,13 +77,14 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
   if (context.statistics != nullptr) {
     NodeStatistics& statistics = context.statistics->nodes[&node];
     ++statistics.request_count;
-    statistics.shard_count += shards.size();
+    statistics.shard_count += shards.empty() ? context.shard_count : shards.size();
   }
   // Any operator above `node` could fail after the request has committed.
   const bool is_whole_statement = std::exchange(context.allows_whole_statement, false) &&
                                   is_last_request && &node == context.plan->root.get() &&
                                   !fragment.changes_global_indexes;
   context.has_sent_whole_statement = is_whole_statement;
+  context.can_have_waited |= fragment.takes_locks;
   const bool is_load =
       fragment.takes_locks && context.dispatcher->is_loading(fragment.relation->id);
   const bool has_ordered_rows = std::holds_alternative<RoutedInsertNode>(node.operation);

@@ -143,6 +143,7 @@ class PlanExecution final : public StatementExecution {
     if (unique_key_changes_.has_changes()) co_await unique_key_changes_.verify_row_order();
     if (pending_keys_.has_keys()) co_await pending_keys_.enforce_keys();
     returned_row_count_ += batch.get_row_count();
+    context_.can_have_waited = true;
     // Cancels the requests that a LIMIT has left unread.
     if (is_complete_) {
       root_.reset();
@@ -193,23 +194,23 @@ class PlanExecution final : public StatementExecution {
 
   // Covers every shard that a scan can select, whatever the subqueries return.
   Task<> acquire_snapshot() {
-    std::vector<bool> is_selected(context_.shard_count);
+    ShardList shards;
     for (const ScanNode* scan : plan_->scans) {
+      ShardList scanned_shards;
       try {
         co_await ComputationStep(context_, [&] {
-          for (const ShardId shard_id :
-               select_shards(*scan, context_, /*has_subquery_results=*/false)) {
-            is_selected[shard_id] = true;
-          }
+          scanned_shards = select_shards(*scan, context_, /*has_subquery_results=*/false);
         });
       } catch (const SqlError&) {
         // The scan's Gather raises the same error if it runs, and then reads no shard.
-        is_selected[get_first_shard(*scan->relation)] = true;
+        scanned_shards = {get_first_shard(*scan->relation)};
       }
-    }
-    ShardList shards;
-    for (ShardId shard_id = 0; shard_id < is_selected.size(); ++shard_id) {
-      if (is_selected[shard_id]) shards.push_back(shard_id);
+      if (scanned_shards.size() == context_.shard_count) {
+        shards = std::move(scanned_shards);
+        break;
+      }
+      const ShardList earlier_shards = std::exchange(shards, {});
+      std::ranges::set_union(earlier_shards, scanned_shards, std::back_inserter(shards));
     }
     co_await acquire_statement_snapshot(shards, context_);
   }

@@ -12,6 +12,7 @@ namespace {
 bool is_modification(const PlanNode& node) {
   const auto* gather = std::get_if<KeyedGatherNode>(&node.operation);
   return std::holds_alternative<RoutedInsertNode>(node.operation) ||
+         std::holds_alternative<MergeNode>(node.operation) ||
          (gather != nullptr && gather->fragment.writes_rows);
 }
 

@@ -166,16 +166,17 @@ class FragmentDecoder {
                          decode_enum(message.lock_rows().wait_policy(), LockWaitPolicy::kSkipLocked,
                                      "wait policy")},
                         find_expression(message.lock_rows().key_change_condition()),
-                        message.lock_rows().precedes_write()};
+                        message.lock_rows().precedes_write(),
+                        message.lock_rows().rejects_written_rows()};
       case Message::Operation::kUpdateRows:
         return decode_update(message.update_rows());
       case Message::Operation::kDeleteRows:
         return DeleteNode{get_expressions(message.delete_rows().returning()),
                           decode_indexes(message.delete_rows())};
       case Message::Operation::kIndexTask:
-        return IndexTaskNode{
-            decode_enum(message.index_task().kind(), IndexTaskNode::Kind::kCheck, "index task"),
-            decode_indexes(message.index_task())};
+        return IndexTaskNode{decode_enum(message.index_task().kind(),
+                                         IndexTaskNode::Kind::kReplayInsertions, "index task"),
+                             decode_indexes(message.index_task())};
       case Message::Operation::kGlobalEntries:
         return GlobalEntriesNode{relation_,
                                  decode_index(message.global_entries().index(), *relation_),
@@ -202,8 +203,12 @@ class FragmentDecoder {
       node.index = {decode_index(scan.index(), *node.relation),
                     decode_restrictions(scan.index_restrictions())};
     }
+    for (const Message::Index& index : scan.indexes())
+      node.inverted_indexes.push_back(decode_index(index, *node.relation));
     node.is_ordered = scan.is_ordered();
     node.is_backward = scan.is_backward();
+    if (scan.has_probed_lock_mode())
+      node.probed_lock_mode = static_cast<RowLockMode>(scan.probed_lock_mode());
     node.shard_row_limit = scan.shard_row_limit();
     node.page_limit = find_expression(scan.page_limit());
     node.input_use = decode_enum(scan.input_use(), ScanNode::InputUse::kStartKey, "input use");
@@ -345,7 +350,7 @@ class FragmentDecoder {
 
   [[nodiscard]] ExpressionList decode_check_constraints(const Message::Write& write) const {
     ExpressionList conditions = get_expressions(write.check_constraints());
-    check_field(conditions.size() == relation_->check_constraints.size(), "constraint count");
+    check_field(conditions.size() >= relation_->check_constraints.size(), "constraint count");
     return conditions;
   }
 

@@ -35,15 +35,16 @@ std::string encode_worker_descriptor(RelationDescriptor descriptor) {
   for (ColumnDescriptor& column : descriptor.columns) column.default_expression.clear();
   for (CheckConstraint& check : descriptor.check_constraints) check.expression.clear();
   descriptor.bound_expressions.clear();
+  descriptor.policies.clear();
   remove_unused_references(descriptor);
-  return encode_relation_descriptor(descriptor);
+  return encode_relation_descriptor(descriptor, /*includes_partition_properties=*/false);
 }
 
 class FragmentEncoder {
  public:
   Fragment encode_program(const PlanNode& root,
                           std::shared_ptr<const RelationDescriptor> relation) {
-    relation_id_ = relation->id;
+    relation_ = relation;
     encode_node(root);
     program_.set_format_version(kFragmentFormatVersion);
     program_.set_relation(encode_worker_descriptor(*relation));
@@ -117,8 +118,12 @@ class FragmentEncoder {
       encode_index(node.index->index, *scan.mutable_index());
       encode_restrictions(node.index->restrictions, *scan.mutable_index_restrictions());
     }
+    for (const BoundIndex& index : node.inverted_indexes) index_ids_.push_back(index.descriptor.id);
+    encode_indexes(node.inverted_indexes, scan);
     scan.set_is_ordered(node.is_ordered);
     scan.set_is_backward(node.is_backward);
+    if (node.probed_lock_mode)
+      scan.set_probed_lock_mode(static_cast<uint32_t>(*node.probed_lock_mode));
     scan.set_shard_row_limit(node.shard_row_limit);
     scan.set_page_limit(encode_expression(node.page_limit));
     scan.set_input_use(static_cast<uint32_t>(node.input_use));
@@ -175,8 +180,14 @@ class FragmentEncoder {
 
   // Returns Scan::relation_number.
   uint32_t add_relation(const std::shared_ptr<const RelationDescriptor>& relation) {
-    if (relation->id == relation_id_) return 0;
-    const auto known = std::ranges::find(joined_relations_, relation->id, &RelationDescriptor::id);
+    if (const RelationId id = relation->partitioning.get_tree().attachment_id; id != 0)
+      index_ids_.push_back(id);
+    const auto has_same_rows = [&](const std::shared_ptr<const RelationDescriptor>& other) {
+      return other->id == relation->id && other->oid == relation->oid &&
+             other->partition_scope == relation->partition_scope;
+    };
+    if (has_same_rows(relation_)) return 0;
+    const auto known = std::ranges::find_if(joined_relations_, has_same_rows);
     if (known != joined_relations_.end()) return known - joined_relations_.begin() + 1;
     program_.add_joined_relations(encode_worker_descriptor(*relation));
     joined_relations_.push_back(relation);
@@ -258,6 +269,7 @@ class FragmentEncoder {
     lock.set_mode(static_cast<uint32_t>(node.policy.mode));
     lock.set_wait_policy(static_cast<uint32_t>(node.policy.wait_policy));
     lock.set_precedes_write(node.precedes_write);
+    lock.set_rejects_written_rows(node.rejects_written_rows);
     lock.set_key_change_condition(encode_expression(node.key_change_condition));
     takes_locks_ = true;
   }
@@ -313,7 +325,7 @@ class FragmentEncoder {
   google::protobuf::Arena arena_;
   Message& program_ = *google::protobuf::Arena::CreateMessage<Message>(&arena_);
   absl::flat_hash_map<const Expression*, uint32_t> ids_;
-  RelationId relation_id_ = 0;
+  std::shared_ptr<const RelationDescriptor> relation_;
   std::vector<std::shared_ptr<const RelationDescriptor>> joined_relations_;
   Renumbering parameters_;
   Renumbering subqueries_;

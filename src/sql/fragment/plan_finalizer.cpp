@@ -8,6 +8,7 @@
 #include "sql/fragment/fragment_codec.h"
 #include "sql/fragment/point_plan.h"
 #include "sql/plan/constant_operands.h"
+#include "sql/plan/exclusion_arbiter.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
 #include "sql/plan/session_accesses.h"
@@ -29,6 +30,7 @@ std::optional<Fragment> create_shard_probe(const ScanNode& scan) {
                                                    .filter = scan.filter,
                                                    .restrictions = scan.restrictions,
                                                    .index = scan.index,
+                                                   .inverted_indexes = scan.inverted_indexes,
                                                    .shard_row_limit = 1});
   const ProjectNode shard_id{{make_column(scan.relation->columns.size(), TypeId::kInt4)}};
   Fragment probe = encode_fragment(*make_plan_node(shard_id, std::move(first_rows)), scan.relation);
@@ -54,6 +56,14 @@ std::optional<RelationId> find_nowait_relation(const PlanNode& node) {
 // Whether the operator of `operation` can suspend while it evaluates its member `expression`.
 bool can_await(PlanOperation& operation, const ExpressionPtr& expression) {
   if (const JoinDefinition* join = find_join(operation)) return &expression == &join->condition;
+  if (const auto* insert = std::get_if<RoutedInsertNode>(&operation);
+      insert != nullptr && insert->on_conflict && insert->on_conflict->deferred) {
+    const auto& [assignments, condition, check] = *insert->on_conflict->deferred;
+    return &expression == &condition || &expression == &check ||
+           std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+             return &expression == &assignment.value;
+           });
+  }
   if (const auto* window = std::get_if<WindowNode>(&operation)) {
     const auto is_part_of = [&](const FrameBound& bound) {
       return &expression == &bound.offset || &expression == &bound.range_limit;
@@ -61,6 +71,7 @@ bool can_await(PlanOperation& operation, const ExpressionPtr& expression) {
     return !is_part_of(window->frame.start) && !is_part_of(window->frame.end);
   }
   return std::holds_alternative<ValuesNode>(operation) ||
+         std::holds_alternative<MergeNode>(operation) ||
          std::holds_alternative<FilterNode>(operation) ||
          std::holds_alternative<ProjectNode>(operation);
 }
@@ -119,6 +130,8 @@ class PlanFinalizer {
       if (!expression->can_suspend()) return;
       plan_.has_session_calls |= expression->contains_kind(ExpressionKind::kSessionCall);
       visit_expression(*expression, [this](const Expression& part) {
+        if (part.session_function != nullptr)
+          plan_.has_commit_work |= part.session_function->has_commit_work;
         plan_.has_volatile_session_calls |=
             part.kind == ExpressionKind::kSessionCall &&
             part.session_function->volatility == Volatility::kVolatile;
@@ -134,6 +147,11 @@ class PlanFinalizer {
     if (auto* update = std::get_if<UpdateNode>(&operation)) {
       update->strategy = choose_update_strategy(node);
     }
+    // Like a trigger, the probe of an exclusion constraint is a nested statement.
+    if (const auto* insert = std::get_if<RoutedInsertNode>(&operation);
+        insert != nullptr && insert->on_conflict &&
+        has_exclusion_arbiter(*insert->on_conflict, insert->indexes))
+      plan_.has_triggers = plan_.has_session_calls = has_call_before_scans_ = true;
     if (const auto* trigger_node = std::get_if<TriggerNode>(&operation)) {
       plan_.has_triggers = plan_.has_session_calls = has_call_before_scans_ = true;
       for (const BoundTrigger& trigger : trigger_node->triggers->triggers) {
@@ -163,6 +181,7 @@ class PlanFinalizer {
     } else if (auto* insert = std::get_if<RoutedInsertNode>(&operation)) {
       InsertNode worker_node{insert->relation,    insert->check_constraints, insert->returning,
                              insert->on_conflict, insert->indexes,           insert->is_restore};
+      if (worker_node.on_conflict) worker_node.on_conflict->deferred.reset();
       if (!worker_node.returning.empty()) {
         worker_node.returning.push_back(
             make_column(insert->relation->columns.size(), TypeId::kInt8));
@@ -272,8 +291,9 @@ class PlanFinalizer {
   }
 
   void add_relation(const std::shared_ptr<const RelationDescriptor>& relation) {
-    if (std::ranges::none_of(plan_.relations,
-                             [&](const auto& other) { return other->id == relation->id; })) {
+    if (std::ranges::none_of(plan_.relations, [&](const auto& other) {
+          return other->id == relation->id && other->oid == relation->oid;
+        })) {
       plan_.relations.push_back(relation);
     }
   }

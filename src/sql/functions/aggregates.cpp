@@ -1,8 +1,8 @@
+#include "sql/functions/bit_functions.h"
 #include "sql/functions/range_checks.h"
 #include "sql/functions/registry_builder.h"
 #include "types/comparison.h"
 #include "types/interval.h"
-#include "types/lsn_io.h"
 #include "types/numeric.h"
 #include "types/unbounded_numeric.h"
 
@@ -287,9 +287,9 @@ void register_aggregates(RegistryBuilder& builder) {
   add_aggregate<Count>(builder, "count", {kAny}, kInt8, {kInt8});
   add_sums_and_averages(builder);
   for (const TypeId type :
-       {kInt2,   kInt4,   kInt8,      kNumeric,     kFloat4,   kFloat8,  kText,
-        kBpchar, kDate,   kTimestamp, kTimestamptz, kInterval, kOid,     kXid8,
-        kTime,   kTimetz, kInet,      kCitext,      kAnyArray, kAnyEnum, kLsnType}) {
+       {kInt2, kInt4,      kInt8,        kNumeric,  kFloat4,   kFloat8, kText, kBpchar,
+        kDate, kTimestamp, kTimestamptz, kInterval, kOid,      kXid8,   kTime, kTimetz,
+        kInet, kTid,       kCitext,      kPgLsn,    kAnyArray, kAnyEnum}) {
     add_reduction<select_extreme<std::less<>>>(builder, "min", type);
     add_reduction<select_extreme<std::greater<>>>(builder, "max", type);
   }
@@ -301,6 +301,9 @@ void register_aggregates(RegistryBuilder& builder) {
     add_reduction<reduce_bits<std::bit_or<>>>(builder, "bit_or", type);
     add_reduction<reduce_bits<std::bit_xor<>>>(builder, "bit_xor", type);
   }
+  add_reduction<combine_bit_strings<std::bit_and<>>>(builder, "bit_and", kBit);
+  add_reduction<combine_bit_strings<std::bit_or<>>>(builder, "bit_or", kBit);
+  add_reduction<combine_bit_strings<std::bit_xor<>>>(builder, "bit_xor", kBit);
   for (const TypeId type : {kInt2, kInt4, kInt8, kNumeric})
     add_variances<ExactMoments>(builder, type, kNumeric);
   for (const TypeId type : {kFloat4, kFloat8}) add_variances<FloatMoments>(builder, type, kFloat8);

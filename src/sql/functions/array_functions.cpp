@@ -243,10 +243,20 @@ Value number_elements(const Value& array) {
   });
 }
 
-// The binder passes the OIDs of a publication's tables, which have no column list or row filter.
-Value describe_published_tables(const Value& oids) {
-  return transform_array(oids,
-                         [](const Value& oid) { return make_record({oid, Value(), Value()}); });
+// The binder passes the texts of the OID, the column list and the row filter of each table.
+Value describe_published_tables(const Value& texts) {
+  const Row fields = ArrayView(texts).list_elements();
+  const auto parse_field = [&](size_t index, TypeId type) {
+    return fields[index].is_null() ? Value()
+                                   : parse_text_value(fields[index].get_string(), type, {});
+  };
+  ArrayBuilder tables;
+  for (size_t index = 0; index + 2 < fields.size(); index += 3) {
+    tables.append_element(
+        make_record({parse_field(index, TypeId::kOid), parse_field(index + 1, TypeId::kInt2Vector),
+                     fields[index + 2]}));
+  }
+  return tables.build_array();
 }
 
 Value split_options(const Value& options) {
@@ -371,7 +381,7 @@ void register_array_functions(RegistryBuilder& builder) {
   builder.add_set_function("_pg_expandarray", {kAnyArray}, kRecord, kFunction<number_elements>)
       .result_fields = {{"x", kAnyElement}, {"n", kInt4}};
   builder
-      .add_set_function("tessera_describe_published_tables", {kOidArray}, kRecord,
+      .add_set_function("tessera_describe_published_tables", {kTextArray}, kRecord,
                         kFunction<describe_published_tables>)
       .result_fields = {{"relid", kOid}, {"attrs", kInt2Vector}, {"qual", kPgNodeTree}};
   builder.add_set_function("pg_options_to_table", {kTextArray}, kRecord, kFunction<split_options>)

@@ -6,10 +6,10 @@
 #include "sql/functions/range_checks.h"
 #include "types/array.h"
 #include "types/jsonb.h"
-#include "types/lsn_io.h"
 #include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/oid_alias.h"
+#include "types/range.h"
 #include "types/record_io.h"
 #include "types/time_of_day.h"
 #include "types/utf8.h"
@@ -150,12 +150,37 @@ Value convert_address(const Value& value, const Cast& cast, const FormatContext&
   return parse_text_value(address.format_text(true), cast.target.id, context);
 }
 
+// The result has the last bits of the number.
+Value convert_integer_to_bits(const Value& value, const Cast& cast, const FormatContext&) {
+  std::string bits;
+  for (int shift = std::max(cast.target.typmod, 1) - 1; shift >= 0; --shift)
+    bits += ((value.get_integer() >> std::min(shift, 63)) & 1) != 0 ? '1' : '0';
+  return Value::from_string(bits);
+}
+
+Value convert_bits_to_integer(const Value& value, const Cast& cast, const FormatContext&) {
+  const bool is_int4 = cast.target.id == kInt4;
+  if (value.get_string().size() > (is_int4 ? 32 : 64)) throw_integer_overflow(cast.target.id);
+  uint64_t number = 0;
+  for (const char bit : value.get_string()) number = (number << 1) | (bit == '1' ? 1 : 0);
+  return Value::from_integer(is_int4 ? static_cast<int32_t>(number) : static_cast<int64_t>(number));
+}
+
+std::optional<Conversion> find_bit_conversion(TypeId source, TypeId target) {
+  if (std::minmax({source, target}) == std::pair(kBit, kVarbit)) return Conversion{kImplicit};
+  if ((source == kInt4 || source == kInt8) && target == kBit)
+    return Conversion{kExplicit, convert_integer_to_bits};
+  if (source == kBit && (target == kInt4 || target == kInt8))
+    return Conversion{kExplicit, convert_bits_to_integer};
+  return std::nullopt;
+}
+
 Conversion make_text_conversion(TypeId source, TypeId target, CastContext context) {
   return {context, convert_through_text,
           source == kDate || source == kTimestamp || source == kTimestamptz ||
               source == kInterval || get_type_info(target).category == TypeCategory::kDatetime ||
               is_defined_type(source) || is_defined_type(target) || is_array_type(source) ||
-              is_array_type(target)};
+              is_array_type(target) || is_range_type(source) || is_range_type(target)};
 }
 
 Conversion make_string_conversion(TypeId source, TypeId target) {
@@ -177,7 +202,8 @@ Conversion make_number_conversion(TypeId source, TypeId target, CastContext cont
 
 Value convert_array(const Value& value, const Cast& cast, const FormatContext& context) {
   const std::optional<Cast> element_cast =
-      find_cast(get_element_type(cast.source.id), get_element_type(cast.target.id), cast.context);
+      find_cast(get_element_type(cast.source.id),
+                {get_element_type(cast.target.id), cast.target.typmod}, cast.context);
   return transform_array(value, [&](const Value& element) {
     return apply_cast(element_cast.value(), element, context);
   });
@@ -235,6 +261,10 @@ Value convert_oid_alias(const Value& value, const Cast& cast, const FormatContex
 // Unlike in the input of regclass, digits are a name instead of an OID.
 Value convert_relation_name(const Value& value, const Cast&, const FormatContext&) {
   return make_oid_alias(0, value.get_string());
+}
+
+Value convert_to_search_object(const Value& value, const Cast& cast, const FormatContext& context) {
+  return convert_integer(value, {cast.source, kOid}, context);
 }
 
 Value convert_jsonb_scalar(const Value& value, const Cast& cast, const FormatContext& context) {
@@ -305,9 +335,15 @@ std::optional<Conversion> find_catalog_conversion(TypeId source, TypeId target) 
   if (is_oid_alias_type(source) && (target == kOid || target == kInt4 || target == kInt8)) {
     return Conversion{target == kOid ? kImplicit : kAssignment, convert_oid_alias};
   }
+  if ((target == kRegconfig || target == kRegdictionary) &&
+      (source == kOid || is_integer_type(source)))
+    return Conversion{kImplicit, convert_to_search_object};
+  if ((source == kRegconfig || source == kRegdictionary) &&
+      (target == kOid || target == kInt4 || target == kInt8))
+    return Conversion{target == kOid ? kImplicit : kAssignment};
   if (source == kXid8 && target == kXid) return Conversion{kExplicit, truncate_transaction_id};
   // Up to release 0.5, the LSNs of pg_replication_slots were text.
-  if ((source == kChar || source == kPgNodeTree || source == kLsnType) && target == kText)
+  if ((source == kChar || source == kPgNodeTree || source == kPgLsn) && target == kText)
     return make_text_conversion(source, target, kImplicit);
   if (target == kChar && is_string_type(source))
     return make_text_conversion(source, target, kAssignment);
@@ -343,6 +379,7 @@ std::optional<Conversion> find_conversion(TypeId source, TypeId target) {
   if (source == kCidr && target == kInet) return Conversion{kImplicit};
   if (source == kInet && (target == kCidr || (is_string_type(target) && target != kName)))
     return Conversion{kAssignment, convert_address};
+  if (const auto conversion = find_bit_conversion(source, target)) return conversion;
   if (const auto conversion = find_time_conversion(source, target)) return conversion;
   if (const auto conversion = find_container_conversion(source, target)) return conversion;
   if (const auto conversion = find_catalog_conversion(source, target)) return conversion;

@@ -15,7 +15,8 @@ bool test_order(const Value& left, const Value& right) {
 bool has_own_comparisons(TypeId type) {
   if (type == kAnyArray || type == kAnyEnum || type == kRecord) return true;
   return is_column_type(type) && is_comparable_type(type) && !is_array_type(type) &&
-         !is_oid_alias_type(type) && type != kVarchar && type != kPgNodeTree && type != kCidr;
+         !is_oid_alias_type(type) && type != kVarchar && type != kPgNodeTree && type != kCidr &&
+         type != kRegconfig && type != kRegdictionary;
 }
 
 template <typename Predicate>

@@ -21,6 +21,7 @@ namespace tessera {
 class EventLoop;
 struct DatetimeTemplate;
 struct JsonPath;
+struct SearchCache;
 
 // Everything that a function reads besides its arguments. The base has `time_zone` and
 // `transaction_timestamp`. The fields before `compiled_patterns` are sent to workers.
@@ -42,6 +43,8 @@ struct FunctionContext : FormatContext {
   // The same for the last template and the last jsonpath.
   std::shared_ptr<const DatetimeTemplate> datetime_template = nullptr;
   std::pair<Value, std::shared_ptr<const JsonPath>> parsed_json_path = {};
+  // See search/search_cache.h.
+  std::shared_ptr<SearchCache> search_cache = nullptr;
   // The actual types of the current call, if its function has `reads_types`.
   std::span<const TypeId> argument_types = {};
   TypeId result_type = TypeId::kUnknown;

@@ -26,6 +26,16 @@ inline constexpr std::string_view kSplitName = "split name";
 inline constexpr std::string_view kSetJsonbElement = "set jsonb element";
 // (record, whether the test is IS NULL rather than IS NOT NULL)
 inline constexpr std::string_view kTestRecordFields = "test fields";
+// (hash of the tree, result of encode_partitioning, all of its key columns...): the row's tableoid.
+inline constexpr std::string_view kFindRowLeaf = "find row leaf";
+// (value, marker): the value, or NULL if the marker is.
+inline constexpr std::string_view kKeepIfPresent = "keep if present";
+// (the columns of a primary key...): the row's ctid.
+inline constexpr std::string_view kMakeRowAddress = "make row address";
+// (a ctid, a ValueKind): the only column of the primary key, or NULL.
+inline constexpr std::string_view kDecodeRowAddress = "decode row address";
+// (stored key, shard): the ctid of a table without a primary key.
+inline constexpr std::string_view kLocateRow = "locate row";
 // (value, value): whether their representations are identical.
 inline constexpr std::string_view kTestIdentity = "test identity";
 // (value, schema, domain, the constraint or an empty string for NOT NULL): raises the violation.
@@ -34,6 +44,8 @@ inline constexpr std::string_view kRejectDomainValue = "reject domain value";
 inline constexpr std::string_view kRejectFunctionCall = "reject function call";
 // (whether a view has the row that ON CONFLICT would update, the view's name): true, or an error.
 inline constexpr std::string_view kCheckViewRow = "check view row";
+// (message): raises the violation of a row security policy.
+inline constexpr std::string_view kRejectRow = "reject row";
 // (whether the parameters in a conflict target select its arbiters): true, or an error.
 inline constexpr std::string_view kCheckArbiter = "check arbiter";
 inline constexpr std::string_view kMissingArbiterMessage =
@@ -49,6 +61,17 @@ inline constexpr std::string_view kDateAsTimestamptz = "date as timestamptz";
 // (date[]): the same for each element.
 inline constexpr std::string_view kDatesAsTimestamps = "dates as timestamps";
 inline constexpr std::string_view kDatesAsTimestamptzs = "dates as timestamptzs";
+// The session function that gives aclexplode its rows, as four texts each.
+inline constexpr std::string_view kAclResolverName = "tessera_resolve_acl";
+// These take a linguistic Collation as an integer: see sql/binder/linguistic_order.h.
+// (text, text, collation, ComparisonKind).
+inline constexpr std::string_view kCompareCollated = "compare collated";
+// (text, collation, the version that the collator must have or an empty string).
+inline constexpr std::string_view kMakeSortKey = "make sort key";
+// (key): its text.
+inline constexpr std::string_view kDecodeSortKey = "decode sort key";
+// (text, collation, LetterCase).
+inline constexpr std::string_view kConvertLetterCase = "convert letter case";
 // A function whose name has this prefix replaces the one without it for the collation "C".
 inline constexpr std::string_view kAsciiFunctionPrefix = "ascii ";
 // A regular expression with this prefix has only ASCII letters.

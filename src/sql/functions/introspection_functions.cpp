@@ -72,6 +72,21 @@ Value split_name(std::string_view name) {
   return bytes.build_array(/*lower_bound=*/0);
 }
 
+Value explode_acl(const Value& texts) {
+  const Row values = ArrayView(texts).list_elements();
+  ArrayBuilder rows;
+  for (size_t index = 0; index + 4 <= values.size(); index += 4) {
+    const auto parse_field = [&](size_t offset, TypeId type) {
+      if (values[index + offset].is_null()) return Value();
+      return parse_text_value(values[index + offset].get_string(), type, {});
+    };
+    const Value fields[] = {parse_field(0, kOid), parse_field(1, kOid), values[index + 2],
+                            parse_field(3, kBool)};
+    rows.append_element(make_array(fields));
+  }
+  return rows.build_array();
+}
+
 // For functions that describe a kind of object that does not exist here.
 Value return_null(std::span<const Value> /*arguments*/, FunctionContext& /*context*/) { return {}; }
 
@@ -104,6 +119,13 @@ void register_introspection_functions(RegistryBuilder& builder) {
   builder.add_internal_function(kRejectFunctionCall, [](std::string_view name) -> Value {
     throw SqlError(SqlState::kInsufficientPrivilege, "permission denied for function {}", name);
   });
+  // No plan may evaluate it before it has a row.
+  builder
+      .add_function(kRejectRow, {kText}, kBool,
+                    [](std::string_view message) -> bool {
+                      throw SqlError(SqlState::kInsufficientPrivilege, "{}", message);
+                    })
+      .volatility = Volatility::kVolatile;
   builder.add_function(kCheckArbiter, {kBool}, kBool, [](bool is_selected) {
     if (is_selected) return true;
     throw SqlError(SqlState::kInvalidColumnReference, "{}", kMissingArbiterMessage);
@@ -128,19 +150,26 @@ void register_introspection_functions(RegistryBuilder& builder) {
     return name == "UTF8" ? kUtf8Encoding : name == "SQL_ASCII" ? 0 : -1;
   });
   builder.add_function("getdatabaseencoding", {}, kName, [] { return "UTF8"; });
-  builder.add_function("pg_is_in_recovery", {}, kBool, [] { return false; });
+  builder.add_set_function("aclexplode", {kTextArray}, kRecord, kFunction<explode_acl>)
+      .result_fields = {
+      {"grantor", kOid}, {"grantee", kOid}, {"privilege_type", kText}, {"is_grantable", kBool}};
   builder.add_set_function("pg_get_keywords", {}, kRecord, kFunction<list_keywords>)
       .result_fields = {{"word", kText},
                         {"catcode", kChar},
                         {"barelabel", kBool},
                         {"catdesc", kText},
                         {"baredesc", kText}};
+  // The results of these two come from the catalog: see kCatalogSetPrefix.
   builder
       .add_set_function("pg_partition_ancestors", {kRegclass}, kRegclass,
                         [](const Value& /*relation*/) { return Value(); })
       .result_fields = {{"relid", kRegclass}};
-  for (const char* name : {"pg_get_statisticsobjdef", "pg_get_partkeydef",
-                           "pg_get_statisticsobjdef_columns", "pg_get_partition_constraintdef"}) {
+  builder
+      .add_set_function("pg_partition_tree", {kRegclass}, kRecord,
+                        [](const Value& /*relation*/) { return Value(); })
+      .result_fields = {
+      {"relid", kRegclass}, {"parentrelid", kRegclass}, {"isleaf", kBool}, {"level", kInt4}};
+  for (const char* name : {"pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns"}) {
     builder.add_implementation(name, {kOid}, kText, return_null);
   }
   for (const char* kind : {"conversion", "opclass", "operator", "opfamily", "statistics_obj",

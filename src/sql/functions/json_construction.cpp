@@ -6,6 +6,7 @@
 #include "types/array.h"
 #include "types/json_text.h"
 #include "types/numeric.h"
+#include "types/range.h"
 
 // The functions that convert SQL values to json and jsonb. `Writer` is TextWriter or BinaryWriter.
 namespace tessera {
@@ -13,6 +14,10 @@ namespace {
 
 using enum TypeId;
 using Values = std::span<const Value>;
+
+bool is_container(const Value& value, TypeId type) {
+  return value.get_kind() == ValueKind::kArray && !is_range_type(type);
+}
 
 // The punctuation of a container in json, which differs among PostgreSQL's functions.
 struct Layout {
@@ -112,7 +117,7 @@ class ValueWriter {
       default:
         break;
     }
-    if (value.get_kind() == ValueKind::kArray) return add_array_or_record(value, type, layout);
+    if (is_container(value, type)) return add_array_or_record(value, type, layout);
     const bool is_number =
         is_integer_type(type) || (type == kNumeric && is_finite_numeric(value)) ||
         (value.get_kind() == ValueKind::kFloat && std::isfinite(value.get_float()));
@@ -123,7 +128,7 @@ class ValueWriter {
   void add_key(const Value& key, TypeId type,
                SqlState null_error = SqlState::kInvalidParameterValue) {
     if (key.is_null()) throw SqlError(null_error, "null value not allowed for object key");
-    if (key.get_kind() == ValueKind::kArray || type == kJson || type == kJsonb) {
+    if (is_container(key, type) || type == kJson || type == kJsonb) {
       throw_invalid_json_argument("key value must be scalar, not array, composite, or json");
     }
     writer_.add_key(format_scalar(key, type, context_));
@@ -231,7 +236,7 @@ Value aggregate_elements(const CollectedRows& input, FunctionContext& context) {
   ValueWriter<Writer> writer(context);
   return writer.build_container(JsonType::kArray, kSpacedLayout, [&] {
     for (const Values& row : input.rows) {
-      if (&row != input.rows.data() && row[0].get_kind() == ValueKind::kArray) writer.start_line();
+      if (&row != input.rows.data() && is_container(row[0], type)) writer.start_line();
       writer.add_value(row[0], type);
     }
   });

@@ -123,7 +123,8 @@ class NumberFormatter {
     const size_t point = std::min(text.find('.'), text.size());
     std::string fraction(text.substr(std::min(point + 1, text.size())));
     integer_digits_ = text.substr(0, point);
-    if (point > format_.integer_digit_count) {
+    const bool overflows = point > format_.integer_digit_count;
+    if (overflows) {
       integer_digits_.assign(format_.integer_digit_count, '#');
       fraction.assign(format_.fraction_digit_count, '#');
     }
@@ -136,8 +137,8 @@ class NumberFormatter {
         format_.integer_digit_count - (omits_zero ? 0 : integer_digits_.size());
     cells_.assign(std::min(padding_size, format_.first_zero_index), ' ').resize(padding_size, '0');
     if (!omits_zero) cells_ += integer_digits_;
-    if ((format_.fraction_digit_count > 0 || integer_digits_.starts_with('#')) &&
-        format_.has_point && (starts_with_digit(text) || point > format_.integer_digit_count))
+    if (format_.has_point &&
+        (overflows || (format_.fraction_digit_count > 0 && starts_with_digit(text))))
       cells_ += '.' + fraction;
   }
 

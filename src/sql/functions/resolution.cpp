@@ -8,7 +8,6 @@
 #include "sql/functions/polymorphism.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/unsupported_functions.h"
-#include "types/lsn_io.h"
 #include "types/type_dependencies.h"
 
 // The steps are those of the chapter "Type Conversion" of PostgreSQL's manual.
@@ -169,7 +168,7 @@ Candidate select_candidate(std::string_view name, std::vector<Candidate> candida
   });
   // PostgreSQL lacks the implicit cast from pg_lsn to text.
   keep_best_matches(candidates, arguments, [](TypeId argument, TypeId parameter) {
-    return argument == kLsnType && parameter != kText;
+    return argument == kPgLsn && parameter != kText;
   });
   resolve_unknown_categories(candidates, arguments);
   if (candidates.size() > 1) keep_callable_candidates(candidates, assumed_types, is_operator);

@@ -13,8 +13,13 @@ struct RelationDescriptor;
 // The syntax tree of session and utility statements, and of a whole statement.
 namespace tessera::ast {
 
-// UNLISTEN, which has no effect because no session can listen.
-struct UnlistenStatement {};
+struct NotificationStatement {
+  enum class Action : uint8_t { kListen, kUnlisten, kNotify };
+  Action action = Action::kListen;
+  // Empty for UNLISTEN *.
+  std::string channel;
+  std::string payload{};
+};
 
 struct DoStatement {
   std::string body;
@@ -161,9 +166,9 @@ struct RejectedStatement {
 };
 
 struct Statement {
-  std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
+  std::variant<SelectStatement, InsertStatement, UpdateStatement, DeleteStatement, MergeStatement,
                CreateTableStatement, CreateSequenceStatement, SchemaChangeStatement,
-               TruncateStatement, UnlistenStatement, CreateIndexStatement, DropIndexStatement,
+               TruncateStatement, NotificationStatement, CreateIndexStatement, DropIndexStatement,
                ReindexStatement, DeclareCursorStatement, FetchStatement, CloseStatement,
                CopyStatement, TransactionStatement, SetTransactionStatement, SetStatement,
                ShowStatement, DiscardStatement, PrepareStatement, ExecuteStatement,
@@ -180,12 +185,13 @@ struct Statement {
   // The routine whose bound body has this statement, or null. See StatementState::query_owner.
   std::shared_ptr<const RelationDescriptor> owner{};
 
-  // Returns whether this is SELECT, INSERT, UPDATE or DELETE.
+  // Returns whether this is SELECT, INSERT, UPDATE, DELETE or MERGE.
   [[nodiscard]] bool is_plannable() const {
     return std::holds_alternative<SelectStatement>(node) ||
            std::holds_alternative<InsertStatement>(node) ||
            std::holds_alternative<UpdateStatement>(node) ||
-           std::holds_alternative<DeleteStatement>(node);
+           std::holds_alternative<DeleteStatement>(node) ||
+           std::holds_alternative<MergeStatement>(node);
   }
 };
 

@@ -18,8 +18,14 @@ struct GrantStatement {
   // With `is_for_schemas`, the schemas of ALL TABLES or ALL SEQUENCES.
   std::vector<ObjectName> objects;
   bool is_for_schemas = false;
-  // Empty for ALL.
+  // Those on whole objects. Empty for ALL, unless there are `column_privileges`.
   std::vector<std::string> privileges;
+  struct ColumnPrivilege {
+    // Empty for ALL.
+    std::string name;
+    std::vector<std::string> columns;
+  };
+  std::vector<ColumnPrivilege> column_privileges;
   std::vector<std::string> grantees;
   std::string grantor;
   // WITH GRANT OPTION, or GRANT OPTION FOR.
@@ -50,10 +56,19 @@ struct RenameRoleStatement {
   std::string new_name;
 };
 
-// ALTER ROLE with SET or RESET.
-struct RoleSettingStatement {
-  std::string role;
+// ALTER ROLE, ALTER DATABASE or ALTER SYSTEM with SET or RESET.
+struct StoredSettingStatement {
+  std::string_view command_tag;
   SetStatement setting;
+  // Unset for all roles, and for all databases.
+  std::optional<std::string> role{};
+  std::optional<std::string> database{};
+  bool is_system = false;
+};
+
+struct AlterDatabaseStatement {
+  std::string name;
+  std::vector<Option> options;
 };
 
 struct DropRoleStatement {
@@ -73,7 +88,8 @@ struct DropOwnedStatement {
 
 struct AccessChange {
   std::variant<GrantStatement, GrantRoleStatement, DefineRoleStatement, RenameRoleStatement,
-               RoleSettingStatement, DropRoleStatement, ReassignOwnedStatement, DropOwnedStatement>
+               StoredSettingStatement, AlterDatabaseStatement, DropRoleStatement,
+               ReassignOwnedStatement, DropOwnedStatement>
       node;
 };
 

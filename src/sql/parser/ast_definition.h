@@ -71,6 +71,31 @@ struct LikeClause {
   bool includes_comments = false;
 };
 
+// PARTITION BY.
+struct PartitionKey {
+  // As in pg_partitioned_table.partstrat.
+  char strategy = 'r';
+  std::vector<ColumnName> columns;
+};
+
+// FOR VALUES, or DEFAULT.
+struct PartitionBound {
+  // That of the parent which the syntax implies, or 0 for DEFAULT.
+  char strategy = 0;
+  std::vector<Expression> values;
+  // MINVALUE and MAXVALUE are column references.
+  std::vector<Expression> lower_values;
+  std::vector<Expression> upper_values;
+  int modulus = 0;
+  int remainder = 0;
+};
+
+// The table that PARTITION OF, ATTACH or DETACH names.
+struct PartitionLink {
+  TableName table;
+  PartitionBound bound{};
+};
+
 struct CreateTableStatement {
   enum class CommitAction : uint8_t { kNone, kPreserveRows, kDeleteRows, kDrop };
   TableName table;
@@ -83,6 +108,9 @@ struct CreateTableStatement {
   CommitAction commit_action = CommitAction::kNone;
   // WITH.
   std::vector<Option> options;
+  std::optional<PartitionKey> partition_key{};
+  // If it is set, `columns` have no types.
+  std::optional<PartitionLink> parent{};
 };
 
 struct CreateSequenceStatement {

@@ -14,9 +14,10 @@ struct IndexElement {
   std::string collation{};
   bool is_descending = false;
   bool has_nulls_first = false;
+  bool tests_overlap = false;
 };
 
-// The subject of CREATE INDEX, or a UNIQUE constraint.
+// The subject of CREATE INDEX, or a UNIQUE or EXCLUDE constraint.
 struct IndexDefinition {
   // Empty if it must be generated.
   std::string name;
@@ -27,12 +28,15 @@ struct IndexDefinition {
   bool is_constraint = false;
   bool has_equal_nulls = false;
   bool is_hash = false;
+  bool is_inverted = false;
+  bool is_gist = false;
   bool has_global_option = false;
   bool is_deferrable = false;
   bool is_initially_deferred = false;
   int position = 0;
   // The names and values in WITH, except for `global`.
   std::vector<std::pair<std::string, std::string>> storage_options{};
+  bool is_exclusion = false;
 };
 
 // ALTER TABLE ... ADD UNIQUE or PRIMARY KEY with USING INDEX.

@@ -150,6 +150,8 @@ struct TableName {
   bool is_type = false;
   // The same for the name of a called function.
   bool is_function = false;
+  // ONLY, which excludes the partitions.
+  bool is_only = false;
 };
 
 struct ColumnName {
@@ -325,6 +327,26 @@ struct DeleteStatement {
   std::vector<FromItem> from;
   std::optional<Expression> where;
   std::vector<SelectItem> returning;
+};
+
+struct MergeClause {
+  enum class Action : uint8_t { kNothing, kInsert, kUpdate, kDelete };
+  bool is_matched = false;
+  std::optional<Expression> condition;
+  Action action = Action::kNothing;
+  std::vector<Assignment> assignments{};
+  // For kInsert: the columns and OVERRIDING, and the row, which is empty for DEFAULT VALUES.
+  InsertStatement insert{};
+  std::vector<Expression> values{};
+};
+
+struct MergeStatement {
+  WithClause with;
+  TableName table;
+  std::string alias;
+  FromItem source;
+  Expression condition;
+  std::vector<MergeClause> clauses;
 };
 
 }  // namespace tessera::ast

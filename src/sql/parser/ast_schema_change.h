@@ -22,6 +22,8 @@ enum class ObjectKind : uint8_t {
   kRoutine,
   kFunction,
   kAggregate,
+  kMaterializedView,
+  kSubscription,
 };
 
 // Selects one of the routines that share a name.
@@ -79,7 +81,12 @@ struct AlterAction {
     kSetReplicaIdentity,
     // ENABLE or DISABLE TRIGGER. `name` is empty for USER, and for ALL with `is_cascading`.
     kSetTriggerMode,
+    kEnableRowSecurity,
+    kForceRowSecurity,
     kSetOwner,
+    // Each of these two is the only action of its statement.
+    kAttachPartition,
+    kDetachPartition,
   };
   Kind kind = Kind::kAddColumn;
   // A column, a constraint, or a role, which is empty for CURRENT_USER.
@@ -98,6 +105,11 @@ struct AlterAction {
   bool is_initially_deferred = false;
   // For kSetTriggerMode, as in pg_trigger.tgenabled.
   char firing_mode = 'O';
+  // For DISABLE and NO FORCE ROW LEVEL SECURITY.
+  bool is_negated = false;
+  std::optional<PartitionLink> partition{};
+  // ALTER TABLE ONLY.
+  bool is_only = false;
 };
 
 // ALTER TABLE and its like with a list of actions, or OWNER TO of any object.
@@ -129,6 +141,7 @@ struct CommentStatement {
   // Empty to remove the comment.
   std::string text;
   std::string trigger_name{};
+  std::string policy_name{};
 };
 
 // SECURITY LABEL, with which pg_dump saves the properties that PostgreSQL does not have.
@@ -137,16 +150,19 @@ struct LabelStatement {
     kReferenceTable,
     kDistributionColumn,
     kEscrowColumn,
-    kSpeculativeTable
+    kSpeculativeTable,
+    kExpiryColumn
   };
   ObjectName object;
   std::string column_name;
   Property property = Property::kReferenceTable;
+  // For kExpiryColumn: the interval that follows the label.
+  std::string age{};
 };
 inline constexpr std::string_view kLabelProvider = "tessera";
 // Indexed by Property.
 inline constexpr std::string_view kLabels[] = {"reference", "distribution", "escrow",
-                                               "speculative_increments"};
+                                               "speculative_increments", "expires after "};
 
 struct AccessChange;
 
@@ -184,6 +200,16 @@ struct CreateTableAsStatement {
   // Its columns have only names, and can be fewer than those of `query`.
   CreateTableStatement definition;
   std::shared_ptr<const Statement> query;
+  bool has_data = true;
+};
+
+struct CreateMaterializedViewStatement {
+  CreateTableAsStatement table;
+};
+
+struct RefreshStatement {
+  TableName name;
+  bool is_concurrent = false;
   bool has_data = true;
 };
 
@@ -280,6 +306,24 @@ struct DropTriggerStatement {
   ObjectName table;
 };
 
+struct PolicyStatement {
+  enum class Action : uint8_t { kCreate, kAlter, kRename, kDrop };
+  Action action = Action::kCreate;
+  std::string name;
+  // Its `if_exists` applies to the policy too.
+  ObjectName table;
+  std::string new_name{};
+  // As in pg_policy.polcmd.
+  char command = '*';
+  bool is_permissive = true;
+  // Empty if ALTER POLICY keeps them.
+  std::vector<std::string> roles{};
+  std::optional<Expression> using_condition{};
+  std::optional<Expression> check_condition{};
+  // The names in the conditions.
+  std::vector<TableName> referenced_tables{};
+};
+
 // ADD VALUE, or RENAME VALUE if `old_label` is set.
 struct AlterEnumStatement {
   ObjectName object;
@@ -305,6 +349,35 @@ struct ExtensionStatement {
   std::string comment;
 };
 
+// CREATE, ALTER or DROP TEXT SEARCH CONFIGURATION.
+struct SearchConfigurationStatement {
+  enum class Action : uint8_t {
+    kCreate,
+    kDrop,
+    kAddMapping,
+    kAlterMapping,
+    kDropMapping,
+    kSetOwner
+  };
+  Action action = Action::kCreate;
+  // Only kDrop can have several.
+  std::vector<TableName> names;
+  bool if_exists = false;
+  // That of COPY. Its name is empty for PARSER.
+  TableName source;
+  std::vector<std::string> token_types;
+  std::vector<std::string> dictionaries;
+  std::string owner;
+};
+
+struct PublishedTable {
+  [[nodiscard]] bool has_subset() const { return !columns.empty() || row_filter; }
+
+  TableName name;
+  std::vector<std::string> columns;
+  std::optional<Expression> row_filter;
+};
+
 // CREATE PUBLICATION, or ALTER PUBLICATION with tables or options.
 struct PublicationStatement {
   enum class Action : uint8_t { kCreate, kAddTables, kDropTables, kSet };
@@ -313,9 +386,32 @@ struct PublicationStatement {
 
   Action action = Action::kCreate;
   std::string name;
-  std::vector<TableName> tables;
+  std::vector<PublishedTable> tables;
   std::vector<Option> options;
   bool has_all_tables = false;
+};
+
+// CREATE, ALTER or DROP SUBSCRIPTION, except for RENAME and OWNER TO.
+struct SubscriptionStatement {
+  // The first eight have the order of PostgreSQL's AlterSubscriptionType.
+  enum class Action : uint8_t {
+    kSetOptions,
+    kSetConnection,
+    kSetPublications,
+    kAddPublications,
+    kDropPublications,
+    kRefresh,
+    kSetEnabled,
+    kSkip,
+    kCreate,
+    kDrop,
+  };
+
+  Action action = Action::kCreate;
+  ObjectName object;
+  std::string connection_string{};
+  std::vector<std::string> publications{};
+  std::vector<Option> options{};
 };
 
 struct SchemaChange {
@@ -323,8 +419,10 @@ struct SchemaChange {
                RenameStatement, AlterSequenceStatement, CommentStatement, AccessChangeStatement,
                CreateSchemaStatement, CreateDatabaseStatement, CreateViewStatement,
                CreateEnumStatement, AlterEnumStatement, CreateDomainStatement,
-               CreateCompositeStatement, CreateTableAsStatement, ExtensionStatement,
-               PublicationStatement, LabelStatement, CreateRoutineStatement, AlterRoutineStatement>
+               CreateCompositeStatement, CreateTableAsStatement, CreateMaterializedViewStatement,
+               RefreshStatement, ExtensionStatement, SearchConfigurationStatement,
+               PublicationStatement, LabelStatement, CreateRoutineStatement, AlterRoutineStatement,
+               PolicyStatement, SubscriptionStatement>
       node;
 };
 

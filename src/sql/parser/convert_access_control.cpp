@@ -13,11 +13,12 @@ std::vector<std::string> convert_roles(const void* list) {
   return roles;
 }
 
-std::vector<std::string> convert_privileges(const List* list) {
+std::vector<std::string> convert_granted_roles(const List* list) {
   std::vector<std::string> names;
   for (const ListCell& cell : get_cells(list)) {
     const auto& privilege = cast_node<AccessPriv>(cell.ptr_value);
-    if (privilege.cols != nullptr) throw_unsupported("a column privilege");
+    if (privilege.cols != nullptr)
+      throw SqlError(SqlState{encode_sqlstate("0LP01")}, "a granted role cannot have column names");
     names.emplace_back(privilege.priv_name);
   }
   return names;
@@ -34,11 +35,19 @@ ast::GrantStatement convert_grant(Converter& converter, const GrantStmt& node) {
       .is_revoke = !node.is_grant,
       .kind = *kind,
       .is_for_schemas = node.targtype != ACL_TARGET_OBJECT,
-      .privileges = convert_privileges(node.privileges),
       .grantees = convert_roles(node.grantees),
       .grantor = node.grantor != nullptr ? convert_role(*node.grantor) : "",
       .has_grant_option = node.grant_option,
       .is_cascading = node.behavior == DROP_CASCADE};
+  for (const ListCell& cell : get_cells(node.privileges)) {
+    const auto& privilege = cast_node<AccessPriv>(cell.ptr_value);
+    if (privilege.cols == nullptr) {
+      statement.privileges.emplace_back(privilege.priv_name);
+    } else {
+      statement.column_privileges.push_back(
+          {copy_optional_string(privilege.priv_name), convert_names(privilege.cols)});
+    }
+  }
   for (const ListCell& cell : get_cells(node.objects)) {
     statement.objects.push_back(convert_object(converter, statement.kind, cell.ptr_value));
   }
@@ -46,8 +55,9 @@ ast::GrantStatement convert_grant(Converter& converter, const GrantStmt& node) {
 }
 
 ast::GrantRoleStatement convert_grant_role(const GrantRoleStmt& node) {
-  return {!node.is_grant, convert_privileges(node.granted_roles), convert_roles(node.grantee_roles),
-          node.admin_opt, node.grantor != nullptr ? convert_role(*node.grantor) : ""};
+  return {!node.is_grant, convert_granted_roles(node.granted_roles),
+          convert_roles(node.grantee_roles), node.admin_opt,
+          node.grantor != nullptr ? convert_role(*node.grantor) : ""};
 }
 
 std::vector<ast::Option> convert_role_options(const List* list) {
@@ -70,13 +80,13 @@ std::vector<ast::Option> convert_role_options(const List* list) {
   return options;
 }
 
-ast::RoleSettingStatement convert_role_setting(Converter& converter, const AlterRoleSetStmt& node) {
-  if (node.role == nullptr) throw_unsupported("ALTER ROLE ALL");
-  if (node.database != nullptr) throw_unsupported("ALTER ROLE with IN DATABASE");
-  const ast::Statement statement = converter.convert_statement(&cast_node<Node>(node.setstmt));
+ast::StoredSettingStatement convert_stored_setting(Converter& converter,
+                                                   std::string_view command_tag,
+                                                   const VariableSetStmt* node) {
+  const ast::Statement statement = converter.convert_statement(&cast_node<Node>(node));
   const auto* setting = std::get_if<ast::SetStatement>(&statement.node);
-  if (setting == nullptr) throw_unsupported("ALTER ROLE with SET TRANSACTION");
-  return {convert_role(*node.role), *setting};
+  if (setting == nullptr) throw_unsupported(std::string(command_tag) + " with SET TRANSACTION");
+  return {command_tag, *setting};
 }
 
 std::optional<ast::AccessChange> convert_node(Converter& converter, const Node* node) {
@@ -99,8 +109,29 @@ std::optional<ast::AccessChange> convert_node(Converter& converter, const Node* 
       return {{ast::DefineRoleStatement{convert_role(*alter.role), false,
                                         convert_role_options(alter.options), alter.action < 0}}};
     }
-    case T_AlterRoleSetStmt:
-      return {{convert_role_setting(converter, cast_node<AlterRoleSetStmt>(node))}};
+    case T_AlterRoleSetStmt: {
+      const auto& alter = cast_node<AlterRoleSetStmt>(node);
+      auto statement = convert_stored_setting(converter, "ALTER ROLE", alter.setstmt);
+      if (alter.role != nullptr) statement.role = convert_role(*alter.role);
+      if (alter.database != nullptr) statement.database = alter.database;
+      return {{std::move(statement)}};
+    }
+    case T_AlterDatabaseSetStmt: {
+      const auto& alter = cast_node<AlterDatabaseSetStmt>(node);
+      auto statement = convert_stored_setting(converter, "ALTER DATABASE", alter.setstmt);
+      statement.database = alter.dbname;
+      return {{std::move(statement)}};
+    }
+    case T_AlterSystemStmt: {
+      auto statement = convert_stored_setting(converter, "ALTER SYSTEM",
+                                              cast_node<AlterSystemStmt>(node).setstmt);
+      statement.is_system = true;
+      return {{std::move(statement)}};
+    }
+    case T_AlterDatabaseStmt: {
+      const auto& alter = cast_node<AlterDatabaseStmt>(node);
+      return {{ast::AlterDatabaseStatement{alter.dbname, convert_options(alter.options)}}};
+    }
     case T_RenameStmt: {
       const auto& rename = cast_node<RenameStmt>(node);
       if (rename.renameType != OBJECT_ROLE) return std::nullopt;

@@ -10,8 +10,7 @@ using Kind = ast::AlterAction::Kind;
 std::string_view describe_unsupported_action(AlterTableType type) {
   if (type >= AT_EnableRule && type <= AT_DisableRule) return "ENABLE or DISABLE RULE";
   if (type >= AT_AddInherit && type <= AT_DropOf) return "INHERIT or OF";
-  if (type >= AT_EnableRowSecurity && type <= AT_NoForceRowSecurity) return "ROW LEVEL SECURITY";
-  if (type >= AT_AttachPartition && type <= AT_DetachPartitionFinalize) return "PARTITION";
+  if (type == AT_DetachPartitionFinalize) return "DETACH PARTITION ... FINALIZE";
   switch (type) {
     case AT_SetCompression:
       return "SET COMPRESSION";
@@ -32,6 +31,8 @@ std::string_view describe_unsupported_action(AlterTableType type) {
 Kind convert_action_kind(const AlterTableCmd& command) {
   constexpr std::pair<AlterTableType, Kind> kKinds[] = {
       {AT_AddColumn, Kind::kAddColumn},
+      {AT_AttachPartition, Kind::kAttachPartition},
+      {AT_DetachPartition, Kind::kDetachPartition},
       {AT_DropNotNull, Kind::kDropNotNull},
       {AT_SetNotNull, Kind::kSetNotNull},
       {AT_DropExpression, Kind::kDropExpression},
@@ -51,6 +52,10 @@ Kind convert_action_kind(const AlterTableCmd& command) {
       {AT_ReplicaIdentity, Kind::kSetReplicaIdentity},
       {AT_SetRelOptions, Kind::kSetOptions},
       {AT_ResetRelOptions, Kind::kResetOptions},
+      {AT_EnableRowSecurity, Kind::kEnableRowSecurity},
+      {AT_DisableRowSecurity, Kind::kEnableRowSecurity},
+      {AT_ForceRowSecurity, Kind::kForceRowSecurity},
+      {AT_NoForceRowSecurity, Kind::kForceRowSecurity},
       {AT_AddIdentity, Kind::kAddIdentity},
       {AT_SetIdentity, Kind::kSetIdentity},
       {AT_DropIdentity, Kind::kDropIdentity}};
@@ -101,8 +106,11 @@ void SchemaChangeConverter::add_action(const AlterTableCmd& command,
   ast::AlterAction action{.kind = convert_action_kind(command),
                           .name = copy_optional_string(command.name),
                           .is_optional = command.missing_ok,
-                          .is_cascading = command.behavior == DROP_CASCADE};
+                          .is_cascading = command.behavior == DROP_CASCADE,
+                          .is_negated = command.subtype == AT_DisableRowSecurity ||
+                                        command.subtype == AT_NoForceRowSecurity};
   action.column.name.name = action.name;
+  action.is_only = statement.object.name.is_only;
   convert_operands(command, statement.object.name.name, action);
   statement.actions.push_back(std::move(action));
 }
@@ -171,6 +179,15 @@ void SchemaChangeConverter::convert_operands(const AlterTableCmd& command,
       action.is_cascading =
           command.subtype == AT_EnableTrigAll || command.subtype == AT_DisableTrigAll;
       return;
+    case Kind::kAttachPartition:
+    case Kind::kDetachPartition: {
+      const auto& definition = cast_node<PartitionCmd>(command.def);
+      if (definition.concurrent) throw_unsupported("DETACH PARTITION ... CONCURRENTLY");
+      ast::PartitionLink& link = action.partition.emplace(convert_table_name(*definition.name));
+      if (definition.bound != nullptr)
+        link.bound = converter_.convert_partition_bound(*definition.bound);
+      return;
+    }
     case Kind::kSetOwner:
       action.name = convert_role(*command.newowner);
       return;

@@ -13,15 +13,6 @@ void reject_constraint_options(const Constraint& node) {
   if (node.indexspace != nullptr) throw_unsupported("TABLESPACE", location);
 }
 
-std::string_view get_unsupported_constraint_name(ConstrType type) {
-  switch (type) {
-    case CONSTR_EXCLUSION:
-      return "EXCLUDE";
-    default:
-      return "a DEFERRABLE or INITIALLY clause";
-  }
-}
-
 }  // namespace
 
 void Converter::add_constraint(const Constraint& node, std::vector<std::string> key_columns,
@@ -32,7 +23,7 @@ void Converter::add_constraint(const Constraint& node, std::vector<std::string> 
                                     node.contype == CONSTR_PRIMARY};
     return;
   }
-  if (node.contype == CONSTR_UNIQUE) {
+  if (node.contype == CONSTR_UNIQUE || node.contype == CONSTR_EXCLUSION) {
     constraints.unique_constraints.push_back(
         convert_unique_constraint(node, std::move(key_columns)));
     return;
@@ -42,7 +33,7 @@ void Converter::add_constraint(const Constraint& node, std::vector<std::string> 
     return;
   }
   if (node.contype != CONSTR_CHECK && node.contype != CONSTR_PRIMARY) {
-    throw_unsupported(get_unsupported_constraint_name(node.contype), node.location);
+    throw_unsupported("a DEFERRABLE or INITIALLY clause", node.location);
   }
   reject_constraint_options(node);
   std::string name = copy_optional_string(node.conname);

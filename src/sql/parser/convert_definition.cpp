@@ -1,12 +1,12 @@
+#include <absl/strings/ascii.h>
+
 #include "sql/parser/raw_tree.h"
 
 namespace tessera::raw_tree {
 namespace {
 
 void reject_table_options(const CreateStmt& node) {
-  if (node.partbound != nullptr) throw_unsupported("PARTITION OF");
-  if (node.partspec != nullptr) throw_unsupported("PARTITION BY");
-  if (node.inhRelations != nullptr) throw_unsupported("INHERITS");
+  if (node.inhRelations != nullptr && node.partbound == nullptr) throw_unsupported("INHERITS");
   if (node.ofTypename != nullptr) throw_unsupported("a typed table");
   if (node.tablespacename != nullptr && std::string_view(node.tablespacename) != "pg_default")
     throw_unsupported("TABLESPACE");
@@ -40,6 +40,24 @@ ast::LikeClause convert_like(const TableLikeClause& node, size_t column_offset) 
           .includes_comments = includes(CREATE_TABLE_LIKE_COMMENTS)};
 }
 
+ast::PartitionKey convert_partition_key(const PartitionSpec& node) {
+  const std::string strategy = absl::AsciiStrToLower(node.strategy);
+  if (strategy != "range" && strategy != "list" && strategy != "hash") {
+    throw SqlError(SqlState::kInvalidParameterValue, R"(unrecognized partitioning strategy "{}")",
+                   node.strategy);
+  }
+  ast::PartitionKey key{.strategy = strategy[0]};
+  for (const ListCell& cell : get_cells(node.partParams)) {
+    const auto& element = cast_node<PartitionElem>(cell.ptr_value);
+    if (element.name == nullptr)
+      throw_unsupported("an expression in PARTITION BY", element.location);
+    if (element.collation != nullptr || element.opclass != nullptr)
+      throw_unsupported("a collation or an operator class in PARTITION BY", element.location);
+    key.columns.push_back({element.name, element.location + 1});
+  }
+  return key;
+}
+
 }  // namespace
 
 ast::TableName convert_qualified_name(std::span<const ListCell> parts) {
@@ -68,8 +86,30 @@ ast::CreateTableStatement Converter::convert_create_table(const CreateStmt& node
           convert_like(cast_node<TableLikeClause>(cell.ptr_value), statement.columns.size()));
     }
   }
+  if (node.partspec != nullptr) statement.partition_key = convert_partition_key(*node.partspec);
+  if (node.partbound != nullptr) {
+    statement.parent = {
+        convert_table_name(cast_node<RangeVar>(get_cells(node.inhRelations)[0].ptr_value)),
+        convert_partition_bound(*node.partbound)};
+  }
   if (statement.constraints.index_constraint) throw_unsupported("USING INDEX in CREATE TABLE");
   return statement;
+}
+
+ast::PartitionBound Converter::convert_partition_bound(const PartitionBoundSpec& node) {
+  const auto convert_values = [&](const List* list) {
+    std::vector<ast::Expression> values;
+    for (const ListCell& cell : get_cells(list))
+      values.push_back(convert_expression(cell.ptr_value));
+    return values;
+  };
+  if (node.is_default) return {};
+  return {node.strategy,
+          convert_values(node.listdatums),
+          convert_values(node.lowerdatums),
+          convert_values(node.upperdatums),
+          node.modulus,
+          node.remainder};
 }
 
 ast::ColumnDefinition Converter::convert_column_definition(const ColumnDef& node,
@@ -77,10 +117,11 @@ ast::ColumnDefinition Converter::convert_column_definition(const ColumnDef& node
                                                            ast::TableConstraints& constraints) {
   if (node.compression != nullptr) throw_unsupported("COMPRESSION", node.location);
   if (node.fdwoptions != nullptr) throw_unsupported("OPTIONS", node.location);
-  ast::ColumnDefinition column{.name = {copy_optional_string(node.colname), node.location + 1},
-                               .type = convert_type_name(*node.typeName)};
+  ast::ColumnDefinition column{
+      .name = {copy_optional_string(node.colname), node.location + 1},
+      .type = node.typeName != nullptr ? convert_type_name(*node.typeName) : ast::TypeName{}};
   if (node.collClause != nullptr)
-    column.collation = convert_collation(node.collClause->collname, node.collClause->location);
+    column.collation = get_builtin_name(node.collClause->collname, node.collClause->location);
   expand_serial_type(column);
   bool has_nullability = column.is_not_null;
   const std::span<const ListCell> clauses = get_cells(node.constraints);

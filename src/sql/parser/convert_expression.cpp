@@ -22,7 +22,14 @@ ast::Expression convert_constant(const A_Const& node) {
     case T_String:
       return {.kind = Kind::kString, .position = position, .text = node.val.sval.sval};
     default:
-      throw_unsupported("a bit string constant", node.location);
+      // The text of a bit string starts with b or x.
+      return {
+          .kind = Kind::kCast,
+          .position = position,
+          .arguments = {{.kind = Kind::kString,
+                         .position = position,
+                         .text = node.val.bsval.bsval}},
+          .type = std::make_shared<ast::TypeName>(ast::TypeName{.name = "bit", .position = -1})};
   }
 }
 
@@ -154,14 +161,6 @@ void separate_interval_array_modifier(ast::Expression& cast) {
 
 }  // namespace
 
-std::string convert_collation(const List* qualified_name, int location) {
-  std::string name = get_builtin_name(qualified_name, location);
-  if (name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic") {
-    throw_unsupported(fmt::format("collation \"{}\"", name), location);
-  }
-  return name;
-}
-
 ast::Expression Converter::convert_expression(const void* node) {
   const DepthGuard guard(*this, 1);
   switch (nodeTag(node)) {
@@ -255,7 +254,7 @@ ast::Expression Converter::convert_expression(const void* node) {
       const auto& clause = cast_node<CollateClause>(node);
       ast::Expression result{.kind = Kind::kCollate,
                              .position = clause.location + 1,
-                             .text = convert_collation(clause.collname, clause.location)};
+                             .text = get_builtin_name(clause.collname, clause.location)};
       result.arguments.push_back(convert_expression(clause.arg));
       return result;
     }

@@ -21,23 +21,32 @@ bool parse_boolean_option(const ast::Option& option) {
   return is_enabled;
 }
 
+void validate_integer_option(const ast::Option& option, int minimum, int maximum) {
+  int number = 0;
+  if (absl::SimpleAtoi(option.value.value_or(""), &number) && number >= minimum &&
+      number <= maximum)
+    return;
+  throw SqlError(SqlState::kInvalidParameterValue,
+                 R"(option "{}" must be an integer from {} to {})", option.name, minimum, maximum);
+}
+
 // PostgreSQL's own parameters only tune the layout of index pages, which do not exist here.
 void apply_index_options(const List* options, ast::IndexDefinition& index) {
+  const bool is_gin = index.is_inverted && !index.is_gist;
   for (const ast::Option& option : convert_options(options)) {
-    int percentage = 0;
     if (option.name == "global") {
       index.has_global_option = parse_boolean_option(option);
       continue;
     }
-    if (option.name == "deduplicate_items") {
+    if (option.name == (is_gin ? "fastupdate" : "deduplicate_items")) {
       parse_boolean_option(option);
-    } else if (option.name != "fillfactor") {
+    } else if (is_gin && option.name == "gin_pending_list_limit") {
+      validate_integer_option(option, 64, INT32_MAX);
+    } else if (!is_gin && option.name == "fillfactor") {
+      validate_integer_option(option, 10, 100);
+    } else {
       throw SqlError(SqlState::kInvalidParameterValue, R"(unrecognized parameter "{}")",
                      option.name);
-    } else if (!absl::SimpleAtoi(option.value.value_or(""), &percentage) || percentage < 10 ||
-               percentage > 100) {
-      throw SqlError(SqlState::kInvalidParameterValue,
-                     R"(option "fillfactor" must be an integer from 10 to 100)");
     }
     // PostgreSQL would refuse a dump with a repeated option, or with this one for a hash index.
     std::erase_if(index.storage_options,
@@ -48,8 +57,8 @@ void apply_index_options(const List* options, ast::IndexDefinition& index) {
 }
 
 void validate_access_method(std::string_view name) {
-  constexpr std::string_view kUnsupportedMethods[] = {"gist", "gin", "spgist", "brin"};
-  if (name == "btree" || name == "hash") return;
+  constexpr std::string_view kUnsupportedMethods[] = {"spgist", "brin"};
+  if (name == "btree" || name == "hash" || name == "gin" || name == "gist") return;
   if (std::ranges::count(kUnsupportedMethods, name) > 0) {
     throw_unsupported(fmt::format("index access method {}", name));
   }
@@ -61,9 +70,11 @@ void validate_access_method(std::string_view name) {
 ast::IndexElement Converter::convert_index_element(const IndexElem& node) {
   std::string collation = node.collation == nullptr ? "" : get_builtin_name(node.collation, -1);
   if (collation == "default") collation.clear();
-  if (!collation.empty() && collation != "C" && collation != "POSIX")
-    throw_unsupported("COLLATE " + collation);
-  if (node.opclassopts != nullptr) throw_unsupported("an operator class option");
+  // The signatures of GiST pages do not exist here.
+  for (const ast::Option& option : convert_options(node.opclassopts)) {
+    if (option.name != "siglen") throw_unsupported("operator class option " + option.name);
+    validate_integer_option(option, 1, 2024);
+  }
   const bool is_descending = node.ordering == SORTBY_DESC;
   return {.column_name = copy_optional_string(node.name),
           .expression = convert_optional_expression(node.expr),
@@ -77,12 +88,15 @@ ast::IndexElement Converter::convert_index_element(const IndexElem& node) {
 
 ast::CreateIndexStatement Converter::convert_create_index(const IndexStmt& node) {
   if (node.tableSpace != nullptr) throw_unsupported("TABLESPACE");
-  validate_access_method(node.accessMethod);
+  const std::string_view method = node.accessMethod;
+  validate_access_method(method);
   ast::IndexDefinition index{.name = copy_optional_string(node.idxname),
                              .predicate = convert_optional_expression(node.whereClause),
                              .is_unique = node.unique,
                              .has_equal_nulls = node.nulls_not_distinct,
-                             .is_hash = std::string_view(node.accessMethod) == "hash"};
+                             .is_hash = method == "hash",
+                             .is_inverted = method == "gin" || method == "gist",
+                             .is_gist = method == "gist"};
   for (const ListCell& cell : get_cells(node.indexParams)) {
     index.elements.push_back(convert_index_element(cast_node<IndexElem>(cell.ptr_value)));
   }
@@ -114,6 +128,28 @@ ast::IndexDefinition Converter::convert_unique_constraint(const Constraint& node
                              .position = node.location + 1};
   for (std::string& name : key_columns) index.elements.push_back({.column_name = std::move(name)});
   apply_index_options(node.options, index);
+  if (node.contype != CONSTR_EXCLUSION) return index;
+  const std::string_view method = node.access_method;
+  if (method != "gist" && method != "btree")
+    throw_unsupported(fmt::format("EXCLUDE USING {}", method), node.location);
+  index.is_gist = method == "gist";
+  index.is_exclusion = true;
+  index.predicate = convert_optional_expression(node.where_clause);
+  for (const ListCell& cell : get_cells(node.exclusions)) {
+    const auto pair = get_cells(cell.ptr_value);
+    ast::IndexElement element = convert_index_element(cast_node<IndexElem>(pair[0].ptr_value));
+    const std::string symbol = get_builtin_name(&cast_node<List>(pair[1].ptr_value), node.location);
+    element.tests_overlap = symbol == "&&";
+    if (symbol != "=" && !element.tests_overlap)
+      throw_unsupported(fmt::format("EXCLUDE with the operator {}", symbol), node.location);
+    if (element.tests_overlap && !index.is_gist) {
+      throw SqlError(SqlState::kWrongObjectType,
+                     R"(operator && is not a member of an operator family of "btree")");
+    }
+    index.elements.push_back(std::move(element));
+  }
+  if (std::ranges::count(index.elements, true, &ast::IndexElement::tests_overlap) > 1)
+    throw_unsupported("EXCLUDE with several && operators", node.location);
   return index;
 }
 

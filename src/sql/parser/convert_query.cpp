@@ -11,10 +11,6 @@ constexpr int kJoinLevelCount = 4;
 // libpg_query reorders LimitOption to DEFAULT, COUNT, WITH_TIES, unlike PostgreSQL's header.
 constexpr int kLimitOptionWithTies = 2;
 
-std::string get_alias_name(const RangeVar& table) {
-  return table.alias != nullptr ? table.alias->aliasname : "";
-}
-
 ast::ColumnName convert_target_column(const ResTarget& target) {
   return {target.name, target.location + 1};
 }
@@ -65,6 +61,10 @@ bool is_star_expansion(const ListCell& cell) {
 
 }  // namespace
 
+std::string get_alias_name(const RangeVar& table) {
+  return table.alias != nullptr ? table.alias->aliasname : "";
+}
+
 Converter::WithScope::WithScope(Converter& converter, const WithClause* node,
                                 ast::WithClause& clause)
     : names_(converter.common_table_names_), outer_name_count_(names_.size()) {
@@ -78,6 +78,7 @@ Converter::WithScope::WithScope(Converter& converter, const WithClause* node,
     const auto& table = cast_node<CommonTableExpr>(cell.ptr_value);
     if (table.search_clause != nullptr) throw_unsupported("SEARCH", table.location);
     if (table.cycle_clause != nullptr) throw_unsupported("CYCLE", table.location);
+    if (nodeTag(table.ctequery) == T_MergeStmt) throw_unsupported("MERGE in WITH", table.location);
     auto statement = std::make_shared<ast::Statement>();
     converter.convert_statement_node(table.ctequery, *statement);
     using enum ast::CommonTable::Materialization;
@@ -238,6 +239,7 @@ ast::FromItem Converter::convert_from_item(const Node* node) {
     item.is_rows_from = function->is_rowsfrom;
     for (const ListCell& cell : get_cells(function->coldeflist)) {
       const auto& column = cast_node<ColumnDef>(cell.ptr_value);
+      if (column.collClause != nullptr) throw_unsupported("COLLATE in a column definition list");
       item.column_aliases.emplace_back(column.colname);
       item.column_types.push_back(convert_type_name(*column.typeName));
     }
@@ -258,20 +260,25 @@ ast::TableName Converter::reference_table(const RangeVar& table) {
   return referenced_tables_.emplace_back(convert_table_name(table));
 }
 
-ast::InsertStatement Converter::convert_insert(const InsertStmt& node) {
-  ast::InsertStatement insert{.table = reference_table(*node.relation),
-                              .alias = get_alias_name(*node.relation)};
-  insert.overrides_system_value = node.override == OVERRIDING_SYSTEM_VALUE;
-  insert.overrides_user_value = node.override == OVERRIDING_USER_VALUE;
-  const WithScope with_scope(*this, node.withClause, insert.with);
-  insert.columns.reserve(list_length(node.cols));
-  for (const ListCell& cell : get_cells(node.cols)) {
+void Converter::convert_insert_columns(const List* columns, OverridingKind overriding,
+                                       ast::InsertStatement& insert) {
+  insert.overrides_system_value = overriding == OVERRIDING_SYSTEM_VALUE;
+  insert.overrides_user_value = overriding == OVERRIDING_USER_VALUE;
+  insert.columns.reserve(list_length(columns));
+  for (const ListCell& cell : get_cells(columns)) {
     const auto& target = cast_node<ResTarget>(cell.ptr_value);
     insert.columns.push_back(convert_target_column(target));
     if (target.indirection == nullptr) continue;
     insert.columns.back().part = std::make_shared<ast::Expression>(
         convert_partial_assignment(target, {.kind = ast::ExpressionKind::kDefault}));
   }
+}
+
+ast::InsertStatement Converter::convert_insert(const InsertStmt& node) {
+  ast::InsertStatement insert{.table = reference_table(*node.relation),
+                              .alias = get_alias_name(*node.relation)};
+  const WithScope with_scope(*this, node.withClause, insert.with);
+  convert_insert_columns(node.cols, node.override, insert);
   if (node.selectStmt != nullptr) insert.source = convert_nested_select(node.selectStmt);
   if (node.onConflictClause != nullptr) {
     insert.on_conflict =

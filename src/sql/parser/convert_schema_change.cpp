@@ -40,6 +40,13 @@ Change convert_drop(Converter& converter, const DropStmt& node) {
                                          statement.table.name);
     return {{std::move(statement)}};
   }
+  if (node.removeType == OBJECT_POLICY) {
+    ast::PolicyStatement statement{.action = ast::PolicyStatement::Action::kDrop,
+                                   .table = {.if_exists = node.missing_ok}};
+    statement.name = convert_member_name(&cast_node<Node>(get_cells(node.objects)[0].ptr_value),
+                                         statement.table.name);
+    return {{std::move(statement)}};
+  }
   if (node.removeType == OBJECT_EXTENSION) {
     return {{ast::ExtensionStatement{.action = ast::ExtensionStatement::Action::kDrop,
                                      .names = convert_names(node.objects),
@@ -62,6 +69,13 @@ Change convert_drop_database(const DropdbStmt& node) {
 }
 
 Change convert_rename(Converter& converter, const RenameStmt& node) {
+  if (node.renameType == OBJECT_POLICY) {
+    return {{ast::PolicyStatement{
+        .action = ast::PolicyStatement::Action::kRename,
+        .name = node.subname,
+        .table = {.name = convert_table_name(*node.relation), .if_exists = node.missing_ok},
+        .new_name = node.newname}}};
+  }
   using Part = ast::RenameStatement::Part;
   constexpr std::tuple<ObjectType, Part, ObjectKind> kMembers[] = {
       {OBJECT_TABCONSTRAINT, Part::kConstraint, ObjectKind::kTable},
@@ -104,18 +118,25 @@ Change convert_label(const SecLabelStmt& node) {
   if (node.provider != nullptr && node.provider != ast::kLabelProvider)
     throw_unsupported(fmt::format(R"(security label provider "{}")", node.provider), -1);
   const bool is_column = node.objtype == OBJECT_COLUMN;
-  if (node.label == nullptr || (!is_column && node.objtype != OBJECT_TABLE)) return std::nullopt;
-  const auto* label = std::ranges::find(ast::kLabels, node.label);
+  if (node.label == nullptr ||
+      (!is_column && node.objtype != OBJECT_TABLE && node.objtype != OBJECT_MATVIEW))
+    return std::nullopt;
+  const std::string_view text = node.label;
+  const auto* label = std::ranges::find_if(ast::kLabels, [&](std::string_view known) {
+    return known.ends_with(' ') ? text.starts_with(known) : text == known;
+  });
   using Property = ast::LabelStatement::Property;
   const auto property = static_cast<Property>(label - std::begin(ast::kLabels));
-  if (label == std::end(ast::kLabels) || is_column != (property == Property::kDistributionColumn ||
-                                                       property == Property::kEscrowColumn)) {
+  if (label == std::end(ast::kLabels) ||
+      is_column != (property == Property::kDistributionColumn ||
+                    property == Property::kEscrowColumn || property == Property::kExpiryColumn)) {
     throw SqlError(SqlState::kInvalidName, R"(invalid security label "{}")", node.label)
         .with_hint(
             "A table can have the label 'reference' or 'speculative_increments', and a column "
-            "'distribution' or 'escrow'.");
+            "'distribution', 'escrow' or 'expires after INTERVAL'.");
   }
-  ast::LabelStatement statement{.property = property};
+  ast::LabelStatement statement{.property = property,
+                                .age = std::string(text.substr(label->size()))};
   if (is_column) {
     statement.column_name = convert_member_name(node.object, statement.object.name);
   } else {
@@ -131,8 +152,9 @@ Change convert_comment(Converter& converter, const CommentStmt& node) {
                                      .names = {convert_object_name(node.object).name},
                                      .comment = statement.text}}};
   }
-  if (node.objtype == OBJECT_TRIGGER) {
-    statement.trigger_name = convert_member_name(node.object, statement.object.name);
+  if (node.objtype == OBJECT_TRIGGER || node.objtype == OBJECT_POLICY) {
+    (node.objtype == OBJECT_TRIGGER ? statement.trigger_name : statement.policy_name) =
+        convert_member_name(node.object, statement.object.name);
     return {{std::move(statement)}};
   }
   if (node.objtype == OBJECT_DOMCONSTRAINT) {
@@ -163,6 +185,14 @@ ast::AlterEnumStatement convert_alter_enum(const AlterEnumStmt& node) {
   return statement;
 }
 
+ast::RefreshStatement convert_refresh(const RefreshMatViewStmt& node) {
+  if (node.concurrent && node.skipData) {
+    throw SqlError(SqlState::kSyntaxError,
+                   "CONCURRENTLY and WITH NO DATA options cannot be used together");
+  }
+  return {convert_table_name(*node.relation), node.concurrent, !node.skipData};
+}
+
 ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
   if (node.schemaElts != nullptr) throw_unsupported("CREATE SCHEMA with elements");
   return {copy_optional_string(node.schemaname),
@@ -173,13 +203,21 @@ ast::CreateSchemaStatement convert_create_schema(const CreateSchemaStmt& node) {
 
 std::optional<ObjectKind> convert_object_kind(ObjectType type) {
   constexpr std::pair<ObjectType, ObjectKind> kKinds[] = {
-      {OBJECT_TABLE, ObjectKind::kTable},        {OBJECT_SEQUENCE, ObjectKind::kSequence},
-      {OBJECT_VIEW, ObjectKind::kView},          {OBJECT_INDEX, ObjectKind::kIndex},
-      {OBJECT_TYPE, ObjectKind::kType},          {OBJECT_SCHEMA, ObjectKind::kSchema},
-      {OBJECT_DATABASE, ObjectKind::kDatabase},  {OBJECT_PUBLICATION, ObjectKind::kPublication},
-      {OBJECT_DOMAIN, ObjectKind::kDomain},      {OBJECT_PROCEDURE, ObjectKind::kProcedure},
-      {OBJECT_ROUTINE, ObjectKind::kRoutine},    {OBJECT_FUNCTION, ObjectKind::kFunction},
-      {OBJECT_AGGREGATE, ObjectKind::kAggregate}};
+      {OBJECT_TABLE, ObjectKind::kTable},
+      {OBJECT_SEQUENCE, ObjectKind::kSequence},
+      {OBJECT_VIEW, ObjectKind::kView},
+      {OBJECT_INDEX, ObjectKind::kIndex},
+      {OBJECT_TYPE, ObjectKind::kType},
+      {OBJECT_SCHEMA, ObjectKind::kSchema},
+      {OBJECT_DATABASE, ObjectKind::kDatabase},
+      {OBJECT_PUBLICATION, ObjectKind::kPublication},
+      {OBJECT_DOMAIN, ObjectKind::kDomain},
+      {OBJECT_PROCEDURE, ObjectKind::kProcedure},
+      {OBJECT_ROUTINE, ObjectKind::kRoutine},
+      {OBJECT_FUNCTION, ObjectKind::kFunction},
+      {OBJECT_AGGREGATE, ObjectKind::kAggregate},
+      {OBJECT_MATVIEW, ObjectKind::kMaterializedView},
+      {OBJECT_SUBSCRIPTION, ObjectKind::kSubscription}};
   for (const auto& [known_type, kind] : kKinds) {
     if (known_type == type) return kind;
   }
@@ -204,6 +242,7 @@ std::optional<ast::SchemaChangeStatement> Converter::convert_schema_change(const
 }
 
 Change SchemaChangeConverter::convert_change(const Node* node) {
+  if (auto statement = convert_search_configuration(node)) return {{std::move(*statement)}};
   if (Change change = convert_access_change(converter_, node)) return change;
   switch (nodeTag(node)) {
     case T_SelectStmt:
@@ -257,6 +296,10 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_alter_routine(cast_node<AlterFunctionStmt>(node))}};
     case T_CreateTrigStmt:
       return {{convert_create_trigger(cast_node<CreateTrigStmt>(node))}};
+    case T_CreatePolicyStmt:
+      return {{convert_create_policy(cast_node<CreatePolicyStmt>(node))}};
+    case T_AlterPolicyStmt:
+      return {{convert_alter_policy(cast_node<AlterPolicyStmt>(node))}};
     case T_CommentStmt:
       return convert_comment(converter_, cast_node<CommentStmt>(node));
     case T_SecLabelStmt:
@@ -266,9 +309,13 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
     case T_CreateExtensionStmt:
       return convert_create_extension(cast_node<CreateExtensionStmt>(node));
     case T_CreatePublicationStmt:
-      return {{convert_publication(cast_node<CreatePublicationStmt>(node))}};
+      return {{convert_publication(converter_, cast_node<CreatePublicationStmt>(node))}};
     case T_AlterPublicationStmt:
-      return {{convert_publication(cast_node<AlterPublicationStmt>(node))}};
+      return {{convert_publication(converter_, cast_node<AlterPublicationStmt>(node))}};
+    case T_CreateSubscriptionStmt:
+    case T_AlterSubscriptionStmt:
+    case T_DropSubscriptionStmt:
+      return {{convert_subscription(node)}};
     case T_CreatedbStmt:
       return {
           {ast::CreateDatabaseStatement{cast_node<CreatedbStmt>(node).dbname,
@@ -277,11 +324,13 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       return {{convert_view(cast_node<ViewStmt>(node))}};
     case T_CreateTableAsStmt: {
       const auto& create = cast_node<CreateTableAsStmt>(node);
-      if (create.objtype != OBJECT_TABLE) return std::nullopt;
       ast::CreateTableAsStatement statement = convert_table_as(*create.into, create.query);
       statement.definition.if_not_exists = create.if_not_exists;
-      return {{std::move(statement)}};
+      if (create.objtype == OBJECT_TABLE) return {{std::move(statement)}};
+      return {{ast::CreateMaterializedViewStatement{std::move(statement)}}};
     }
+    case T_RefreshMatViewStmt:
+      return {{convert_refresh(cast_node<RefreshMatViewStmt>(node))}};
     default:
       return std::nullopt;
   }

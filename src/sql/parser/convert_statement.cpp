@@ -156,6 +156,16 @@ ast::DiscardStatement convert_discard(const DiscardStmt& node) {
                                              : Target::kTemporary};
 }
 
+ast::NotificationStatement convert_notification(const Node* node) {
+  using enum ast::NotificationStatement::Action;
+  if (const auto* listen = get_if_tagged<ListenStmt>(node, T_ListenStmt))
+    return {kListen, listen->conditionname};
+  if (const auto* unlisten = get_if_tagged<UnlistenStmt>(node, T_UnlistenStmt))
+    return {kUnlisten, copy_optional_string(unlisten->conditionname)};
+  const auto& notify = cast_node<NotifyStmt>(node);
+  return {kNotify, notify.conditionname, copy_optional_string(notify.payload)};
+}
+
 ast::FetchStatement convert_fetch(const FetchStmt& node) {
   using enum ast::FetchStatement::Kind;
   return {node.portalname, node.ismove,
@@ -248,6 +258,9 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
     case T_DeleteStmt:
       statement.node = convert_delete(cast_node<DeleteStmt>(node));
       return;
+    case T_MergeStmt:
+      statement.node = convert_merge(cast_node<MergeStmt>(node));
+      return;
     case T_CreateStmt:
       statement.node = convert_create_table(cast_node<CreateStmt>(node));
       return;
@@ -279,8 +292,10 @@ void Converter::convert_statement_node(const Node* node, ast::Statement& stateme
     case T_CallStmt:
       statement.node = convert_procedure_call(*cast_node<CallStmt>(node).funccall);
       return;
+    case T_ListenStmt:
     case T_UnlistenStmt:
-      statement.node = ast::UnlistenStatement{};
+    case T_NotifyStmt:
+      statement.node = convert_notification(node);
       return;
     case T_DeclareCursorStmt: {
       const auto& cursor = cast_node<DeclareCursorStmt>(node);
@@ -366,6 +381,7 @@ ast::CopyStatement Converter::convert_copy(const CopyStmt& node) {
     if (const auto* select = get_if_tagged<SelectStmt>(node.query, T_SelectStmt);
         select != nullptr && select->intoClause != nullptr)
       throw_unsupported("COPY (SELECT INTO)");
+    if (nodeTag(node.query) == T_MergeStmt) throw_unsupported("MERGE in COPY");
     copy.query = convert_nested_statement(node.query);
     return copy;
   }
@@ -377,14 +393,27 @@ ast::CopyStatement Converter::convert_copy(const CopyStmt& node) {
 
 void Converter::reject_statement(NodeTag tag) const {
   // The leading keywords do not identify these statements, which can also be nested.
-  if (tag == T_CreateTableAsStmt) throw_unsupported("CREATE MATERIALIZED VIEW");
-  if (tag == T_MergeStmt) throw_unsupported("MERGE");
-  if (tag == T_RefreshMatViewStmt) throw_unsupported("REFRESH MATERIALIZED VIEW");
+  if (tag == T_CreateRangeStmt) throw_unsupported("CREATE TYPE ... AS RANGE");
+  if (tag == T_AlterTypeStmt) throw_unsupported("ALTER TYPE ... SET");
+  constexpr std::string_view kIncompleteKeywords[] = {
+      "ACCESS",     "ALTER",   "COMMENT", "CREATE",   "DATA",         "DEFAULT", "DROP",
+      "EVENT",      "FOREIGN", "IMPORT",  "LARGE",    "MATERIALIZED", "ON",      "OR",
+      "PROCEDURAL", "REPLACE", "SEARCH",  "SECURITY", "SET",          "TEXT",    "TRUSTED"};
   std::string_view remainder = source_;
-  std::string command = take_keyword(remainder);
-  if (command == "CREATE" || command == "ALTER" || command == "DROP" || command == "SET") {
-    command += " " + take_keyword(remainder);
+  std::string last_keyword = take_keyword(remainder);
+  std::string command = last_keyword;
+  while (true) {
+    const std::string keyword = take_keyword(remainder);
+    const bool is_suffix =
+        (last_keyword == "OPERATOR" && (keyword == "CLASS" || keyword == "FAMILY")) ||
+        (last_keyword == "USER" && keyword == "MAPPING");
+    if (keyword.empty() ||
+        (!is_suffix && std::ranges::count(kIncompleteKeywords, last_keyword) == 0))
+      break;
+    command += " " + keyword;
+    last_keyword = keyword;
   }
+  if (command == "CREATE TYPE") command += " without AS";
   throw_unsupported(command);
 }
 

@@ -339,6 +339,7 @@ class ExpressionFormatter {
   void append_part(const ast::Expression& expression) { append_expression(expression); }
   void append_part(const ast::SelectStatement& select) { append_subquery(select); }
   void append_part(const ast::TableName& table) {
+    if (table.is_only) append("ONLY ");
     if (!table.schema.empty()) {
       append_quoted(table.schema, '"');
       append(".");

@@ -37,7 +37,10 @@ std::vector<std::string> convert_names(const List* names) {
 
 ast::TableName convert_table_name(const RangeVar& table) {
   if (table.catalogname != nullptr) throw_unsupported("a database-qualified name", table.location);
-  return {copy_optional_string(table.schemaname), table.relname, table.location + 1};
+  return {.schema = copy_optional_string(table.schemaname),
+          .name = table.relname,
+          .position = table.location + 1,
+          .is_only = !table.inh};
 }
 
 ast::TypeName Converter::convert_type_name(const TypeName& type) {

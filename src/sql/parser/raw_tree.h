@@ -41,6 +41,9 @@ inline std::string_view get_string(const ListCell& cell) {
   return cast_node<String>(cell.ptr_value).sval;
 }
 
+// Returns an empty string for a table without an alias.
+std::string get_alias_name(const RangeVar& table);
+
 inline std::string copy_optional_string(const char* text) { return text != nullptr ? text : ""; }
 
 // `location` is PostgreSQL's zero-based byte offset, or -1.
@@ -55,8 +58,6 @@ std::vector<ast::Option> convert_options(const List* list);
 // Converts [schema.]name.
 ast::TableName convert_qualified_name(std::span<const ListCell> parts);
 ast::TableName convert_table_name(const RangeVar& table);
-// Returns the collation's name. Throws 0A000 unless it sorts by bytes.
-std::string convert_collation(const List* qualified_name, int location);
 
 // convert_foreign_key.cpp. `columns` are those of a column constraint.
 ast::ForeignKeyConstraint convert_foreign_key(const Constraint& node,
@@ -132,6 +133,10 @@ class Converter {
   ast::OnConflictClause convert_on_conflict(const OnConflictClause& node);
   ast::UpdateStatement convert_update(const UpdateStmt& node);
   ast::DeleteStatement convert_delete(const DeleteStmt& node);
+  void convert_insert_columns(const List* columns, OverridingKind overriding,
+                              ast::InsertStatement& insert);
+  ast::MergeStatement convert_merge(const MergeStmt& node);
+  ast::MergeClause convert_merge_clause(const MergeWhenClause& node);
   std::shared_ptr<const ast::SelectStatement> convert_nested_select(const Node* node);
   std::vector<ast::SelectItem> convert_select_items(const List* targets);
   ast::SortItem convert_sort_item(const SortBy& node);
@@ -147,6 +152,7 @@ class Converter {
 
   // convert_definition.cpp
   ast::CreateTableStatement convert_create_table(const CreateStmt& node);
+  ast::PartitionBound convert_partition_bound(const PartitionBoundSpec& node);
   ast::ColumnDefinition convert_column_definition(const ColumnDef& node,
                                                   std::string_view table_name,
                                                   ast::TableConstraints& constraints);
@@ -156,8 +162,8 @@ class Converter {
   // convert_index.cpp
   ast::CreateIndexStatement convert_create_index(const IndexStmt& node);
   ast::IndexElement convert_index_element(const IndexElem& node);
-  static ast::IndexDefinition convert_unique_constraint(const Constraint& node,
-                                                        std::vector<std::string> key_columns);
+  ast::IndexDefinition convert_unique_constraint(const Constraint& node,
+                                                 std::vector<std::string> key_columns);
   static ast::DropIndexStatement convert_drop_index(const DropStmt& node);
   static ast::ReindexStatement convert_reindex(const ReindexStmt& node);
 

@@ -16,8 +16,14 @@ ast::RoutineSelector convert_routine_selector(Converter& converter, const Object
 std::string convert_role(const RoleSpec& role);
 // Returns nothing unless `node` is a statement about roles or privileges.
 std::optional<ast::SchemaChange> convert_access_change(Converter& converter, const Node* node);
-ast::PublicationStatement convert_publication(const CreatePublicationStmt& node);
-ast::PublicationStatement convert_publication(const AlterPublicationStmt& node);
+// Returns nothing unless `node` is a statement about a text search configuration.
+std::optional<ast::SearchConfigurationStatement> convert_search_configuration(const Node* node);
+ast::PublicationStatement convert_publication(Converter& converter,
+                                              const CreatePublicationStmt& node);
+ast::PublicationStatement convert_publication(Converter& converter,
+                                              const AlterPublicationStmt& node);
+// `node` is a CreateSubscriptionStmt, AlterSubscriptionStmt or DropSubscriptionStmt.
+ast::SubscriptionStatement convert_subscription(const Node* node);
 
 // Converts the statements of ast_schema_change.h.
 class SchemaChangeConverter {
@@ -37,6 +43,11 @@ class SchemaChangeConverter {
   void add_action(const AlterTableCmd& command, ast::AlterStatement& statement);
   void convert_operands(const AlterTableCmd& command, std::string_view table_name,
                         ast::AlterAction& action);
+
+  // convert_policy.cpp
+  ast::PolicyStatement convert_create_policy(const CreatePolicyStmt& node);
+  // Also for the parts that CreatePolicyStmt shares with it.
+  ast::PolicyStatement convert_alter_policy(const AlterPolicyStmt& node);
 
   // convert_routine.cpp
   ast::CreateRoutineStatement convert_create_routine(const CreateFunctionStmt& node);

@@ -50,6 +50,13 @@ std::optional<EscrowUpdate> analyze_increment(const UpdateNode& update,
                                               const std::vector<bool>& is_candidate_column) {
   // Index entries are computed from a row's exact values.
   if (!update.indexes.empty()) return std::nullopt;
+  // So is the result of a row security check.
+  if (update.check_constraints.size() > relation.check_constraints.size()) return std::nullopt;
+  // So is the partition, which selects the checks.
+  if (!std::ranges::all_of(relation.check_constraints, [&](const CheckConstraint& check) {
+        return relation.is_covered(check.partition_oid);
+      }))
+    return std::nullopt;
   EscrowUpdate result;
   for (uint32_t index = 0; index < relation.columns.size(); ++index) {
     result.is_escrow_column.push_back(is_candidate_column[index] &&

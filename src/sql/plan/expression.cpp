@@ -8,6 +8,7 @@
 #include "common/stack_depth.h"
 #include "sql/plan/evaluator.h"
 #include "sql/plan/user_function.h"
+#include "types/defined_types.h"
 
 namespace tessera {
 
@@ -121,7 +122,9 @@ ExpressionPtr make_call(const ScalarFunction& function, ExpressionList arguments
 
 ExpressionPtr make_session_call(const SessionFunction& function, ExpressionList arguments) {
   return make_expression({.kind = ExpressionKind::kSessionCall,
-                          .type = function.result_type,
+                          .type = function.result_fields.empty()
+                                      ? function.result_type
+                                      : intern_record_type(function.result_fields),
                           .children = std::move(arguments),
                           .session_function = &function});
 }

@@ -38,6 +38,8 @@ struct SessionFunction : FunctionSignature {
   // kStable or kVolatile.
   Volatility volatility = Volatility::kVolatile;
   StateAccess state_access = StateAccess::kOpaque;
+  // A call leaves work that must precede the commit.
+  bool has_commit_work = false;
 };
 
 // The numbers are stored (expression.proto). Operands that are "comparable" have the same type, or

@@ -18,9 +18,15 @@ struct BoundIndex {
   BoundIndex(const RelationDescriptor& table, uint32_t index_position, ExpressionList key_values,
              ExpressionPtr condition);
   // Whether a worker's writes leave GlobalEntryOperations for the coordinator.
-  [[nodiscard]] bool needs_coordinator() const { return is_global || descriptor.is_deferrable(); }
+  [[nodiscard]] bool needs_coordinator() const {
+    return is_global || descriptor.is_verified_later();
+  }
   [[nodiscard]] bool needs_backfill_locks() const { return is_global || descriptor.is_unique; }
   [[nodiscard]] bool is_primary_key() const { return position == kPrimaryKey; }
+  [[nodiscard]] bool covers_row(std::string_view row_key) const {
+    return !storage_numbers ||
+           std::ranges::binary_search(*storage_numbers, decode_storage_number(row_key));
+  }
 
   // An index in RelationDescriptor::indexes.
   uint32_t position;
@@ -29,6 +35,8 @@ struct BoundIndex {
   ExpressionList keys;
   // Null unless the index is partial.
   ExpressionPtr predicate;
+  // If the index belongs to only some partitions of the table: their numbers, in ascending order.
+  std::optional<std::vector<uint32_t>> storage_numbers;
 };
 
 // In the order in which unique violations are detected.
@@ -48,10 +56,18 @@ struct IndexTaskNode {
     // Outputs for each index: its number in `indexes`, the number of entries that the rows imply,
     // the number of stored entries, and the XOR of the hashes of all of these.
     kCheck,
+    // These two ignore the scan. A shard's input is one bytea with pairs of a key and a stored row,
+    // or NULL for a deletion, as a standby applies them. They have no output. The first replaces
+    // the rows, except that it only deletes those that need kReplayInsertions.
+    kReplay,
+    // Inserts the rows that kReplay has left absent, once it has released all keys of the table:
+    // the new ones and those whose unique keys change, if the table has a unique index.
+    kReplayInsertions,
   };
   [[nodiscard]] size_t count_output_columns() const {
-    return kind == Kind::kBuild ? 0 : kind == Kind::kCheck ? 4 : 2;
+    return kind == Kind::kBuild || is_replay() ? 0 : kind == Kind::kCheck ? 4 : 2;
   }
+  [[nodiscard]] bool is_replay() const { return kind >= Kind::kReplay; }
 
   Kind kind = Kind::kBuild;
   IndexList indexes;

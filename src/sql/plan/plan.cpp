@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/sql_error.h"
+#include "sql/plan/exclusion_arbiter.h"
 #include "sql/plan/plan_traversal.h"
 
 namespace tessera {
@@ -56,12 +57,15 @@ uint32_t count_output_columns(const PlanNode& node) {
           [](const FunctionScanNode&) { return size_t{1}; },
           [](const VirtualTableNode& table) { return table.relation->columns.size(); },
           [](const CopySourceNode& source) { return size_t{source.column_count}; },
-          [](const ScanNode& scan) { return scan.relation->columns.size() + 2; },
+          [](const ScanNode& scan) {
+            return scan.relation->columns.size() + (scan.probed_lock_mode ? 3 : 2);
+          },
           [](const RoutedLockNode& lock) { return lock.relation->columns.size() + 2; },
           [](const IndexTaskNode& task) { return task.count_output_columns(); },
           [](const GlobalEntriesNode&) { return size_t{2}; },
           [](const RelocateNode& relocate) { return size_t{relocate.output_column_count}; },
           [](const TriggerNode& trigger) { return size_t{trigger.output_column_count}; },
+          [](const MergeNode& merge) { return size_t{merge.change_column_count}; },
           [](const ProjectNode& project) { return project.expressions.size(); },
           [](const AggregateNode& aggregate) { return count_aggregate_columns(aggregate); },
           [](const BroadcastScanNode& scan) { return size_t{scan.column_count}; },
@@ -101,6 +105,7 @@ bool is_arbiter(const ConflictAction& action, const BoundIndex& index) {
 bool spans_shards(const std::optional<ConflictAction>& action, const RelationDescriptor& table,
                   const IndexList& indexes) {
   if (action && !action->triggered_assignments.empty()) return true;
+  if (action && has_exclusion_arbiter(*action, indexes)) return true;
   if (!action || !table.is_hash_distributed()) return false;
   // With local arbiters, the existing and the proposed row have the same distribution value.
   const uint32_t column = table.placement.distribution_column;

@@ -11,6 +11,7 @@
 #include "catalog/relation_descriptor.h"
 #include "sql/plan/expression.h"
 #include "sql/plan/index_nodes.h"
+#include "sql/plan/merge_node.h"
 #include "sql/plan/query_nodes.h"
 #include "sql/plan/shard_access.h"
 #include "sql/plan/trigger_nodes.h"
@@ -147,9 +148,14 @@ struct ScanNode {
   // 40001: the values of `input_variables` were computed from the older version.
   ExpressionPtr recheck_guard;
 
+  // If set, each row ends with one more column: its RowProbe (int8) for this mode.
+  std::optional<RowLockMode> probed_lock_mode;
+
   // apply_indexes sets this group.
   // The local entries that lead to the rows. Without it, the scan reads primary key ranges.
   std::optional<IndexAccess> index;
+  // Without `index`: inverted indexes that narrow those ranges to the rows that can pass `filter`.
+  IndexList inverted_indexes;
   // A global index whose entries select the shards. The scan reads the same key ranges of it.
   std::optional<IndexAccess> shard_lookup;
   // The rows of all shards of an event loop are merged in key order, or with `is_backward` in its
@@ -260,6 +266,8 @@ struct LockNode {
   // The statement updates or deletes the rows, so one that a nested statement has written gives
   // 27000.
   bool precedes_write = false;
+  // For MERGE: a row that the statement has written gives 21000, instead of being skipped.
+  bool rejects_written_rows = false;
 };
 
 // The three modifying nodes output `returning`, evaluated over the table's columns (of the new
@@ -295,6 +303,15 @@ struct ConflictAction {
   std::vector<Assignment> triggered_assignments{};
   // Set with `triggered_assignments`. Coordinator only.
   std::shared_ptr<const TriggerSet> triggers{};
+  // The parts that only the coordinator can evaluate. It does so for a pending update, and the
+  // worker's `assignments` then keep the existing values.
+  struct Deferred {
+    std::vector<Assignment> assignments;
+    // These two can be null. `check` is over the updated row, and is true or raises an error.
+    ExpressionPtr condition;
+    ExpressionPtr check;
+  };
+  std::optional<Deferred> deferred = std::nullopt;
 };
 
 struct EscrowUpdate;
@@ -411,6 +428,8 @@ struct RoutedLockNode {
   // Indexes in the input rows.
   uint32_t shard_column = 0;
   uint32_t key_column = 0;
+  // For SKIP LOCKED above a PagedRead: see ScanNode::probed_lock_mode.
+  std::optional<uint32_t> probe_column;
   RowLockPolicy policy;
   Fragment fragment;
 };
@@ -431,7 +450,7 @@ using PlanOperation =
                  RelocateNode, GatherNode, RoutedInsertNode, RoutedLockNode, KeyedGatherNode,
                  JoinNode, LateralJoinNode, SetOperationNode, RecursiveUnionNode, WorkTableNode,
                  BroadcastScanNode, CteScanNode, WindowNode, ProjectSetNode, PagedReadNode,
-                 ForEachChunkNode, TriggerNode>;
+                 ForEachChunkNode, TriggerNode, MergeNode>;
 
 struct PlanNode;
 using PlanNodePtr = std::unique_ptr<PlanNode>;
@@ -488,7 +507,7 @@ struct CtePlan {
   bool is_modifying = false;
 };
 
-enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kCopy };
+enum class CommandKind : uint8_t { kSelect, kInsert, kUpdate, kDelete, kCopy, kMerge };
 
 struct ResultColumn {
   std::string name;
@@ -568,6 +587,8 @@ struct StatementPlan : StatementDefinition {
   bool has_time_dependent_rows = false;
   // It has a TriggerNode, which implies `has_session_calls`.
   bool has_triggers = false;
+  // See SessionFunction::has_commit_work.
+  bool has_commit_work = false;
   // The statement can change values on either side of a foreign key.
   bool changes_references = false;
   SpeculationTraits speculation;

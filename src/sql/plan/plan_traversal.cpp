@@ -63,6 +63,18 @@ void propagate_used_columns(PlanNode& node, std::vector<bool> is_used) {
   propagate_used_columns(*node.inputs[0], std::move(is_used));
 }
 
+// `node` can be null.
+void collect_session_calls(const PlanNodePtr& node, std::vector<const Expression*>& calls) {
+  if (!node) return;
+  for_each_expression(node->operation, [&](const ExpressionPtr& expression) {
+    if (!expression->contains_kind(ExpressionKind::kSessionCall)) return;
+    visit_expression(*expression, [&](const Expression& part) {
+      if (part.kind == ExpressionKind::kSessionCall) calls.push_back(&part);
+    });
+  });
+  for (const PlanNodePtr& input : node->inputs) collect_session_calls(input, calls);
+}
+
 }  // namespace
 
 void for_each_expression(PlanOperation& operation,
@@ -84,6 +96,12 @@ void for_each_expression(PlanOperation& operation,
                                for (Assignment& assignment : action->assignments)
                                  visitor(assignment.value);
                                if (action->condition) visitor(action->condition);
+                               if (!action->deferred) return;
+                               for (Assignment& assignment : action->deferred->assignments)
+                                 visitor(assignment.value);
+                               if (action->deferred->condition)
+                                 visitor(action->deferred->condition);
+                               if (action->deferred->check) visitor(action->deferred->check);
                              }};
   const auto visit_all = [&](auto&... fields) { (visit_one(fields), ...); };
   const auto visit_restrictions = [&](std::vector<ColumnRestriction>& restrictions) {
@@ -163,9 +181,22 @@ void for_each_expression(PlanOperation& operation,
                  [&](LockNode& node) { visit_all(node.key_change_condition); },
                  [](RelocateNode&) {},
                  [](TriggerNode&) {},
+                 [&](MergeNode& node) {
+                   visit_all(node.match_condition);
+                   for (MergeNode::Clause& clause : node.clauses) visit_all(clause.condition);
+                 },
                  [](GatherNode&) {},
              },
              operation);
+}
+
+std::vector<const Expression*> list_session_calls(const StatementPlan& plan) {
+  std::vector<const Expression*> calls;
+  if (!plan.has_session_calls) return calls;
+  collect_session_calls(plan.root, calls);
+  for (const Subquery& subquery : plan.subqueries) collect_session_calls(subquery.root, calls);
+  for (const CtePlan& cte : plan.ctes) collect_session_calls(cte.root, calls);
+  return calls;
 }
 
 JoinDefinition* find_join(PlanOperation& operation) {

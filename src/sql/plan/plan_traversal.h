@@ -17,6 +17,9 @@ Overloaded(Visitors...) -> Overloaded<Visitors...>;
 // Calls `visitor` for each expression that `operation` evaluates, except null ones.
 void for_each_expression(PlanOperation& operation, absl::FunctionRef<void(ExpressionPtr&)> visitor);
 
+// Returns the kSessionCall expressions of all trees of `plan`.
+std::vector<const Expression*> list_session_calls(const StatementPlan& plan);
+
 // Returns `operation` if it is a Join or a LateralJoin, and otherwise nullptr.
 JoinDefinition* find_join(PlanOperation& operation);
 

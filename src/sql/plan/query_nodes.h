@@ -99,6 +99,8 @@ struct PagedReadNode {
   uint32_t min_row_count = 0;
   // How many event loops are expected to share each page's rows.
   uint32_t source_count = 1;
+  // A column whose value can differ from run to run.
+  std::optional<uint32_t> volatile_column = std::nullopt;
 
   // Returns the value of the limit variable for a page of `row_count` rows.
   [[nodiscard]] double get_source_limit(double row_count) const;

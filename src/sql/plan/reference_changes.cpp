@@ -26,13 +26,27 @@ bool are_columns_equal(std::span<const uint32_t> columns, std::span<const Value>
          absl::c_all_of(columns, [&](uint32_t index) { return old_row[index] == new_row[index]; });
 }
 
+// The partitions of a table share its relation id, but each has its own list of keys.
+RelationId get_change_id(const RelationDescriptor& relation) {
+  return relation.is_partition() ? relation.oid : relation.id;
+}
+
+bool is_key_applicable(const RelationDescriptor& relation, const ForeignKey& key,
+                       std::span<const Value> row) {
+  return key.partition_oid == 0 || relation.partitioning.is_within(
+                                       relation.partitioning.route_row(row).oid, key.partition_oid);
+}
+
 // Returns the values of a change of `kind`, which are empty if the row has none. `old_row` is empty
 // for an insertion, and `new_row` for a deletion.
-KeyValues get_changed_values(const ForeignKey& key, ChangeKind kind, std::span<const Value> old_row,
+KeyValues get_changed_values(const RelationDescriptor& relation, const ForeignKey& key,
+                             ChangeKind kind, std::span<const Value> old_row,
                              std::span<const Value> new_row) {
   KeyValues values;
   if (kind == ChangeKind::kReferencingWrite) {
-    if (new_row.empty() || (!old_row.empty() && are_columns_equal(key.columns, old_row, new_row)))
+    if (new_row.empty() || !is_key_applicable(relation, key, new_row)) return values;
+    if (!old_row.empty() && are_columns_equal(key.columns, old_row, new_row) &&
+        is_key_applicable(relation, key, old_row))
       return values;
     append_columns(key.columns, new_row, values);
     const size_t null_count = std::ranges::count_if(values, &Value::is_null);
@@ -62,9 +76,10 @@ void encode_referencing_writes(const RelationDescriptor& relation, std::span<con
                                std::string& output) {
   constexpr ChangeKind kKind = ChangeKind::kReferencingWrite;
   for (uint32_t index = 0; index < relation.foreign_keys.size(); ++index) {
-    encode_change(relation.id, kKind, index,
-                  get_changed_values(relation.foreign_keys[index], kKind, old_row, new_row),
-                  position, output);
+    encode_change(
+        get_change_id(relation), kKind, index,
+        get_changed_values(relation, relation.foreign_keys[index], kKind, old_row, new_row),
+        position, output);
   }
 }
 
@@ -79,12 +94,13 @@ ReferenceChange& find_or_add_change(RelationId relation_id, ChangeKind kind, uin
                                     const StatementPlan& plan,
                                     std::vector<ReferenceChange>& changes) {
   for (ReferenceChange& change : changes) {
-    if (change.relation->id == relation_id && change.kind == kind &&
+    if (get_change_id(*change.relation) == relation_id && change.kind == kind &&
         change.key_index == key_index) {
       return change;
     }
   }
-  const auto relation = std::ranges::find(plan.relations, relation_id, &RelationDescriptor::id);
+  const auto relation = std::ranges::find(plan.relations, relation_id,
+                                          [](const auto& table) { return get_change_id(*table); });
   if (relation == plan.relations.end()) {
     throw SqlError(SqlState::kProtocolViolation, "fragment changed unknown relation {}",
                    relation_id);
@@ -96,10 +112,12 @@ ReferenceChange& find_or_add_change(RelationId relation_id, ChangeKind kind, uin
 }  // namespace
 
 bool is_reference_column(const RelationDescriptor& relation, uint32_t column_index) {
-  return absl::c_any_of(relation.foreign_keys,
-                        [&](const ForeignKey& key) {
-                          return absl::c_linear_search(key.columns, column_index);
-                        }) ||
+  return absl::c_any_of(
+             relation.foreign_keys,
+             [&](const ForeignKey& key) {
+               return absl::c_linear_search(key.columns, column_index) ||
+                      (key.partition_oid != 0 && relation.partitioning.is_key_column(column_index));
+             }) ||
          absl::c_any_of(relation.referencing_keys, [&](const ReferencingKey& referencing) {
            return absl::c_linear_search(referencing.key.referenced_columns, column_index);
          });
@@ -114,7 +132,7 @@ bool is_enforced_key_column(const RelationDescriptor& relation, uint32_t column_
 }
 
 bool has_enforced_keys(const RelationDescriptor& relation, TriggerType events) {
-  if ((events & kDeleteEvent) != 0) return !relation.referencing_keys.empty();
+  if ((events & kDeleteEvent) != 0 && !relation.referencing_keys.empty()) return true;
   return (events & kInsertEvent) != 0 &&
          (!relation.foreign_keys.empty() ||
           std::ranges::any_of(relation.indexes, &IndexDescriptor::is_deferrable));
@@ -127,7 +145,7 @@ bool is_locked_key_column(const RelationDescriptor& relation, uint32_t column_in
 bool is_unique_key_column(const RelationDescriptor& relation, uint32_t column_index) {
   return absl::c_linear_search(relation.primary_key, column_index) ||
          absl::c_any_of(relation.indexes, [&](const IndexDescriptor& index) {
-           return index.is_unique && index.predicate.empty() &&
+           return index.is_unique && !index.is_exclusion && index.predicate.empty() &&
                   absl::c_all_of(index.keys,
                                  [](const auto& key) { return key.column.has_value(); }) &&
                   std::ranges::count(index.keys, column_index, &IndexKey::column) > 0;
@@ -160,9 +178,10 @@ void encode_reference_changes(const RelationDescriptor& relation, std::span<cons
   const ChangeKind kind =
       new_row.empty() ? ChangeKind::kReferencedDelete : ChangeKind::kReferencedUpdate;
   for (uint32_t index = 0; index < relation.referencing_keys.size(); ++index) {
-    encode_change(relation.id, kind, index,
-                  get_changed_values(relation.referencing_keys[index].key, kind, old_row, new_row),
-                  /*position=*/0, output);
+    encode_change(
+        get_change_id(relation), kind, index,
+        get_changed_values(relation, relation.referencing_keys[index].key, kind, old_row, new_row),
+        /*position=*/0, output);
   }
   encode_referencing_writes(relation, old_row, new_row, /*position=*/0, output);
 }
@@ -178,7 +197,8 @@ void encode_inserted_references(const RelationDescriptor& relation, std::span<co
 std::optional<std::string> encode_changed_value(const ReferenceChange& change,
                                                 std::span<const Value> old_row,
                                                 std::span<const Value> new_row) {
-  const KeyValues values = get_changed_values(change.get_key(), change.kind, old_row, new_row);
+  const KeyValues values =
+      get_changed_values(*change.relation, change.get_key(), change.kind, old_row, new_row);
   if (values.empty()) return std::nullopt;
   std::string encoded;
   encode_row(values, encoded);

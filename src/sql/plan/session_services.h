@@ -63,6 +63,13 @@ class SessionServices {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "foreign keys and deferrable constraints are not supported here");
   }
+  // Locks the values of the encoded kLookUp `operations` of the exclusion constraint at `position`
+  // of `table`. Returns the ordinals of those that conflict with a row, also one of this statement.
+  virtual Task<std::vector<size_t>> find_excluded_rows(
+      std::shared_ptr<const RelationDescriptor> /*table*/, uint32_t /*position*/,
+      std::string /*operations*/) {
+    throw SqlError(SqlState::kFeatureNotSupported, "exclusion constraints are not supported here");
+  }
   // Returns null if the session does not fire `trigger`, which belongs to `relation`. Both outlive
   // the result.
   virtual Task<std::shared_ptr<TriggerFunction>> load_trigger(

@@ -86,7 +86,18 @@ struct LockedRow {
   std::string snapshot_value;
   // With kSkipped: a statement that is nested in this one has written the row.
   bool is_written_by_nested_statement = false;
+  // The statement itself has written it.
+  bool is_written_by_statement = false;
 };
+
+// What a read finds out about the lock of a row that it has returned. A positive value is the
+// commit timestamp of that version, which is the newest one, and which no conflicting lock covers.
+using RowProbe = int64_t;
+inline constexpr RowProbe kUnknownRowProbe = 0;
+// Another transaction, which has run during the statement, has a conflicting lock.
+inline constexpr RowProbe kLockedRowProbe = -1;
+// The row has been updated or deleted since the snapshot.
+inline constexpr RowProbe kChangedRowProbe = -2;
 
 // An UPDATE that can start from a row's provisional version: the write of a transaction that is
 // committing, and has released the row's lock early.
@@ -162,7 +173,11 @@ class ShardAccess {
   virtual std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
                                                  std::vector<KeyRange> ranges) = 0;
 
-  // Finds those of get_shards on which a cursor can return rows.
+  // Whether find_cached_rows can answer most lookups.
+  [[nodiscard]] virtual bool can_find_cached_rows() const { return false; }
+  // Answers some of `lookups` with what a cursor for the key would return.
+  virtual void find_cached_rows(RelationId /*relation_id*/, std::span<RowLookup> /*lookups*/) {}
+  // Finds the keys that cursors on get_shards can return.
   virtual ShardMatches search_shards(const ShardSearch& /*search*/) { return {}; }
   // Reports a read that search_shards could have avoided. A cursor without rows does so by itself.
   virtual Task<> record_empty_read(ShardId /*shard_id*/, RelationId /*relation_id*/) { co_return; }
@@ -176,6 +191,12 @@ class ShardAccess {
   virtual Task<std::string> find_tail_start(ShardId /*shard_id*/, RelationId /*relation_id*/,
                                             const KeyRange& range, size_t /*key_count*/) {
     co_return range.start;
+  }
+
+  // For a row that a cursor returned, and that a later request can lock in `mode`.
+  virtual Task<RowProbe> probe_row(ShardId /*shard_id*/, RelationId /*relation_id*/,
+                                   std::string_view /*key*/, RowLockMode /*mode*/) {
+    co_return kUnknownRowProbe;
   }
 
   // The rest requires ShardRequest::takes_locks.
@@ -254,6 +275,11 @@ class ShardAccess {
   // Locks `key` and stores `value`, or deletes the row if it is empty, whether or not a row exists.
   virtual Task<> overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                                std::optional<std::string> value) = 0;
+  // The same for a key that has no committed row, such as the index entry of a new row.
+  virtual Task<> insert_absent_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                                   std::string value) {
+    return overwrite_row(shard_id, relation_id, key, std::move(value));
+  }
   // Locks `key` and returns its newest value, with all writes of this transaction.
   virtual Task<std::optional<std::string>> lock_newest_row(ShardId shard_id, RelationId relation_id,
                                                            std::string_view key) = 0;

@@ -22,11 +22,11 @@ struct BoundTrigger {
   }
 };
 
-// The triggers that one INSERT, UPDATE or DELETE can fire. A change row starts with the old and the
+// The triggers that one modification can fire. A change row starts with the old and the
 // new columns of the relation, and an integer that is a ConflictOutcome.
 struct TriggerSet {
   std::shared_ptr<const RelationDescriptor> relation;
-  // One event, or two for ON CONFLICT DO UPDATE.
+  // One event, or several for ON CONFLICT DO UPDATE and MERGE.
   TriggerType events = 0;
   // In the order of firing.
   std::vector<BoundTrigger> triggers{};
@@ -53,6 +53,12 @@ struct TriggerSet {
     return std::ranges::any_of(triggers, &TriggerDescriptor::has_transition_table,
                                &BoundTrigger::descriptor);
   }
+  // Returns `expression`, which is over a stored row, for one whose generated columns are unset.
+  [[nodiscard]] ExpressionPtr substitute_stored_values(const ExpressionPtr& expression) const {
+    return rewrite_expression(expression, [&](const ExpressionPtr& node) {
+      return node->kind == ExpressionKind::kColumn ? stored_values[node->index] : nullptr;
+    });
+  }
   [[nodiscard]] size_t count_change_columns() const { return (2 * relation->columns.size()) + 1; }
 };
 
@@ -62,6 +68,8 @@ enum class ConflictOutcome : uint8_t {
   kUpdated = 1,
   // The existing row is locked, and its update awaits the BEFORE UPDATE triggers.
   kUpdatePending = 2,
+  // MERGE has deleted the row.
+  kDeleted = 3,
 };
 
 // Fires triggers on the coordinator.
@@ -78,6 +86,8 @@ struct TriggerNode {
   std::shared_ptr<const TriggerSet> triggers;
   // The last columns of the input that it outputs. With 0, there are no output rows.
   uint32_t output_column_count = 0;
+  // For kRows.
+  TriggerType event = 0;
 };
 
 }  // namespace tessera

@@ -26,7 +26,12 @@ struct Position {
   double page_limit = 0;
   // The node's first Scan selects the shards of its fragment, and the others need no other shards.
   bool selects_shards = false;
+  // A cursor returns the node's rows as they come.
+  bool is_cursor_source = false;
 };
+
+// The rows of a cursor for which its plan is optimized.
+constexpr double kFirstCursorRowCount = 128;
 
 bool has_key_set(std::span<const ColumnRestriction> restrictions, const JoinNode& join) {
   return absl::c_any_of(restrictions, [&](const ColumnRestriction& restriction) {
@@ -83,6 +88,8 @@ class IndexPlanner {
                !std::holds_alternative<LockNode>(operation)) {
       position.limit = nullptr;
     }
+    position.is_cursor_source &= std::holds_alternative<ProjectNode>(operation) ||
+                                 std::holds_alternative<GatherNode>(operation);
     if (std::holds_alternative<GatherNode>(operation)) position.selects_shards = true;
     if (join != nullptr && join->kind == JoinKind::kFull) position.selects_shards = false;
     for (PlanNodePtr& input : node->inputs) plan_node(input, std::exchange(position, {}));
@@ -130,6 +137,8 @@ class IndexPlanner {
     const bool is_single_shard = is_single_shard_scan(*scan);
     if (!is_single_shard && (limit == nullptr || !limit->is_partial)) return false;
     OrderRequest order{keys};
+    if (position.is_cursor_source && position.distinct_key_count == 0)
+      order.row_limit = kFirstCursorRowCount;
     if (limit != nullptr)
       order = {keys, count_limited_rows(limit->count, limit->offset), position.distinct_key_count};
     if (limit != nullptr && limit->marks_last_row) {
@@ -212,9 +221,9 @@ class IndexPlanner {
 
 }  // namespace
 
-void apply_indexes(StatementDefinition& definition, const Estimator& estimator) {
+void apply_indexes(StatementDefinition& definition, const Estimator& estimator, bool is_cursor) {
   IndexPlanner planner(estimator);
-  planner.plan_node(definition.root);
+  planner.plan_node(definition.root, {.is_cursor_source = is_cursor});
   for (Subquery& subquery : definition.subqueries) {
     if (subquery.root) planner.plan_node(subquery.root);
   }

@@ -72,6 +72,7 @@ std::optional<BoundSelect> copy_lookup_subquery(const Expression& subplan,
     copy.order_by = select.order_by;
   }
   copy.where = select.where;
+  copy.security_condition = select.security_condition;
   copy.limit = make_constant(Value::from_integer(1), TypeId::kInt8);
   if (!should_batch(copy)) return std::nullopt;
   return copy;
@@ -222,6 +223,7 @@ std::optional<BatchedLookup> batch_lateral_lookup(const BoundSource& source,
                  .column_count = static_cast<uint32_t>(outputs.size())};
   BoundSelect rows = project_source(table, std::move(outputs));
   rows.where = make_conjunction(std::move(filters));
+  rows.security_condition = select.security_condition;
   if (select.limit && !selects_one_row(*table.relation, select.where)) {
     if (has_constant_outputs && select.limit->value.get_integer() == 1) {
       rows.is_distinct = true;

@@ -17,6 +17,8 @@ inline constexpr double kGatheredRowCost = 6;
 // Each worker event loop receives and hashes the row.
 inline constexpr double kBroadcastRowCost = 20;
 inline constexpr double kJoinedRowCost = 1;
+// With fewer left rows, a join's lookups take few requests, and an estimate can easily be wrong.
+inline constexpr double kMinHashedRowCount = 16384;
 // For each row that a subquery or a system view reads, by whatever method.
 inline constexpr double kComputedRowCost = 8;
 // One run of a LATERAL subquery. Most are batched or concurrent.

@@ -26,6 +26,9 @@ constexpr double kBooleanSelectivity = 0.2;
 constexpr double kClosedRangeSelectivity = 0.01;
 constexpr double kOpenRangeSelectivity = 0.2;
 constexpr double kOtherSelectivity = 0.3;
+// As selective as a closed range.
+constexpr std::string_view kSearchOperators[] = {"@>", "<@",  "&&", "?",  "?|", "?&",  "@?",
+                                                 "@@", "@@@", "%",  "<%", "%>", "<<%", "%>>"};
 // Of one character at the start of a LIKE pattern.
 constexpr double kCharacterSelectivity = 0.3;
 // New rows can be outside the range of the sample.
@@ -94,7 +97,8 @@ bool has_parameter(const ExpressionPtr& expression) {
 bool is_unique_column(const RelationDescriptor& table, uint32_t column_index) {
   return (table.primary_key.size() == 1 && table.primary_key[0] == column_index) ||
          absl::c_any_of(table.indexes, [&](const IndexDescriptor& index) {
-           return index.is_unique && index.predicate.empty() && index.keys.size() == 1 &&
+           return index.is_unique && index.predicate.empty() &&
+                  table.is_covered(index.partition_oid) && index.keys.size() == 1 &&
                   index.keys[0].column == column_index;
          });
 }
@@ -352,6 +356,12 @@ double Estimator::estimate_other_condition(const Expression& condition,
     return 1 - std::pow(rejected_fraction,
                         static_cast<double>(children.size()) / static_cast<double>(examined_count));
   }
+  if (condition.function != nullptr &&
+      absl::c_linear_search(kSearchOperators, condition.function->name))
+    return kClosedRangeSelectivity;
+  if (condition.kind == ExpressionKind::kArrayComparison && condition.index == 0 &&
+      condition.function->name.starts_with("~"))
+    return kClosedRangeSelectivity;
   if (condition.kind != ExpressionKind::kCall) return kOtherSelectivity;
   if (condition.function->name.starts_with("~")) return kClosedRangeSelectivity;
   const auto comparison = condition.function->comparison;
@@ -399,6 +409,29 @@ double Estimator::estimate_conjuncts(const ExpressionPtr& condition, const RowEs
 double Estimator::estimate_selectivity(const ExpressionPtr& condition,
                                        const RowEstimate& rows) const {
   return estimate_conjuncts(condition, rows, nullptr);
+}
+
+std::optional<double> Estimator::test_sampled_values(const ExpressionPtr& condition,
+                                                     const RowEstimate& rows) const {
+  ColumnSet columns;
+  collect_columns(condition, columns);
+  const ColumnStatistics* column =
+      columns.size() == 1 ? rows.get_column(*columns.begin()->second).statistics : nullptr;
+  if (column == nullptr || (column->common_values.empty() && column->histogram.empty()))
+    return std::nullopt;
+  if (has_parameter(condition)) context_->statistics->record_parameter_dependence();
+  std::vector<ColumnStatistics::CommonValue> samples = column->common_values;
+  for (const Value& bound : column->histogram)
+    samples.push_back(
+        {bound, column->get_other_fraction() / static_cast<double>(column->histogram.size())});
+  double fraction = 0;
+  for (const ColumnStatistics::CommonValue& sample : samples) {
+    const std::optional<Value> result = evaluate_value(replace_columns(
+        condition, [&](const Expression& use) { return make_constant(sample.value, use.type); }));
+    if (!result) return std::nullopt;
+    if (result->is_true()) fraction += sample.fraction;
+  }
+  return fraction;
 }
 
 void Estimator::filter_rows(const ExpressionPtr& condition, RowEstimate& rows) const {

@@ -63,6 +63,10 @@ class Estimator {
   // Returns the fraction of `rows` that pass `condition`, which can be null.
   [[nodiscard]] double estimate_selectivity(const ExpressionPtr& condition,
                                             const RowEstimate& rows) const;
+  // The same, from the results of a `condition` on one column for its sampled values. Returns
+  // nothing if it has another form, or if there are none.
+  [[nodiscard]] std::optional<double> test_sampled_values(const ExpressionPtr& condition,
+                                                          const RowEstimate& rows) const;
   void filter_rows(const ExpressionPtr& condition, RowEstimate& rows) const;
   // Returns the fraction of the rows in the key ranges of `restriction`.
   [[nodiscard]] double estimate_key_ranges(const ColumnRestriction& restriction, TypeId type,

@@ -23,17 +23,27 @@ bool can_be_null(const RelationDescriptor& table, const ExpressionPtr& filter,
          !derive_restriction(filter, expression).is_not_null;
 }
 
+// Whether the keys of the rows that pass `filter` are in the order of the primary key.
+bool has_primary_key_order(const RelationDescriptor& table, const ExpressionPtr& filter) {
+  if (table.primary_key.empty() || !table.partitioning) return !table.primary_key.empty();
+  return absl::c_all_of(table.partitioning.list_key_columns(table.oid), [&](uint32_t index) {
+    return has_one_value(filter, *make_column(index, table.columns[index].type));
+  });
+}
+
 // Returns the order of the entries of `index`, without the keys that have one value.
 std::vector<SortKey> list_stored_order(const RelationDescriptor& table, const BoundIndex& index,
                                        const ExpressionPtr& filter) {
   std::vector<SortKey> keys;
+  const bool has_key_order = has_primary_key_order(table, filter);
+  if (index.is_primary_key() && !has_key_order) return keys;
   for (size_t position = 0; position < index.keys.size(); ++position) {
     const IndexKey& key = index.descriptor.keys[position];
     keys.push_back({index.keys[position], key.is_descending, key.has_nulls_first});
   }
   for (const uint32_t column : table.primary_key) {
     const auto is_key = [&](const IndexKey& key) { return key.column == column; };
-    if (absl::c_any_of(index.descriptor.keys, is_key)) continue;
+    if (!has_key_order || absl::c_any_of(index.descriptor.keys, is_key)) continue;
     keys.push_back({.expression = make_column(column, table.columns[column].type)});
   }
   std::erase_if(keys, [&](const SortKey& key) { return has_one_value(filter, *key.expression); });
@@ -50,7 +60,7 @@ ScanOrder find_scan_order(const RelationDescriptor& table, const BoundIndex& ind
   bool is_backward = false;
   const auto unordered_key = absl::c_find_if_not(keys, [&](const SortKey& key) {
     // With a primary key, the stored keys identify a row.
-    if (position == stored_keys.size() && !table.primary_key.empty()) return true;
+    if (position == stored_keys.size() && has_primary_key_order(table, filter)) return true;
     if (has_one_value(filter, *key.expression)) return true;
     if (position == stored_keys.size()) return false;
     const SortKey& stored = stored_keys[position];
@@ -100,6 +110,7 @@ bool can_scan_index(const BoundIndex& index, const ExpressionPtr& filter,
                     const BindingContext& context) {
   return index.descriptor.state == IndexState::kValid && !index.descriptor.has_outdated_entries &&
          !absl::c_linear_search(context.unreadable_index_ids, index.descriptor.id) &&
+         !index.descriptor.is_exclusion && !index.storage_numbers &&
          implies_predicate(filter, index.predicate);
 }
 

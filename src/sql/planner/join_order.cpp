@@ -373,6 +373,12 @@ class JoinOrderSearch {
       order.worker_table = left.worker_table;
     } else if (relation.table) {
       cost += left.get_gather_cost() + kRequestCost + right_count * kGatheredRowCost;
+      // Each chunk of left rows fetches its matches, even if an earlier one had the same keys.
+      step.prefers_whole_table =
+          left.row_count >= kMinHashedRowCount &&
+          left.row_count * (kSeekCost + match_count * (kIndexedRowCost + kGatheredRowCost)) >
+              estimate_access(relation, {}, relation.rows.row_count) +
+                  relation.rows.row_count * kGatheredRowCost;
     } else {
       cost += left.get_gather_cost();
     }

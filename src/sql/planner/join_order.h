@@ -26,6 +26,8 @@ struct JoinStep {
   // The expected rows of the earlier members' join.
   double left_row_count = 0;
   bool is_broadcast = false;
+  // For all of the join's rows, reading the whole table once is cheaper than lookups.
+  bool prefers_whole_table = false;
 };
 
 // The logical plan of a join: each member is joined to the result of those before it.

@@ -433,8 +433,10 @@ class JoinPlanner {
                                                is_on_demand ? demand_ : RowDemand::kAllRows)
                            : plan_tree(item, std::move(filters), right_columns);
     if (member.bindings.empty()) {
+      const bool reads_whole_table = step.prefers_whole_table && demand_ == RowDemand::kAllRows;
       node.allows_lookup =
-          is_batched_lateral || has_repeatable_rows(right.pipeline.get_root(), context_);
+          is_batched_lateral ||
+          (!reads_whole_table && has_repeatable_rows(right.pipeline.get_root(), context_));
       node.is_lookup = node.allows_lookup && is_lookup(right.pipeline.get_root(), node);
       return finish_join(std::move(node), std::move(left), std::move(right),
                          std::move(member.conditions), used_columns);

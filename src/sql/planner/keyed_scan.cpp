@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sql/binder/row_address.h"
 #include "sql/functions/internal_functions.h"
 #include "sql/functions/registry.h"
 #include "sql/planner/pipeline.h"
@@ -43,7 +44,7 @@ KeyedScanBuilder::KeyedScanBuilder(std::shared_ptr<const RelationDescriptor> rel
   for (const ExpressionPtr& conjunct : conjuncts) {
     ColumnSet columns;
     collect_columns(conjunct, columns);
-    if (needs_coordinator(*conjunct)) {
+    if (needs_coordinator(*conjunct) || uses_stored_key(conjunct)) {
       guard_columns(conjunct);
     } else if (absl::c_any_of(columns,
                               [&](const auto& entry) { return is_table_column(entry.first); })) {
@@ -146,7 +147,9 @@ void KeyedScanBuilder::guard_columns(const ExpressionPtr& expression) {
   ColumnSet columns;
   collect_columns(expression, columns);
   for (const auto& [index, column] : columns) {
-    if (!is_table_column(index) || column_variables_.contains(index)) continue;
+    // The shard and the key of a row never change.
+    const bool is_identity = index >= first_column_ + scan_.relation->columns.size();
+    if (!is_table_column(index) || is_identity || column_variables_.contains(index)) continue;
     // Equal values can differ, as in 1.0 and 1.00, or in the case of a citext.
     add_conjunct(make_call(get_function_overloads(kTestIdentity).front(),
                            {localize_columns(column), add_input(column)}, TypeId::kBool),

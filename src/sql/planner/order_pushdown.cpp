@@ -86,7 +86,8 @@ size_t sort_source(BoundSource& source, const ExpressionPtr& filter, std::vector
   inline_cte(source, context);
   if (auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&source)) {
     BoundSelect& select = **subquery;
-    if (!only_filters_and_projects(select) || !absl::c_all_of(select.outputs, can_copy)) {
+    if (select.security_condition || !only_filters_and_projects(select) ||
+        !absl::c_all_of(select.outputs, can_copy)) {
       const bool is_sorted = derive_source_order(select, context) == SourceOrder::kSorted &&
                              is_sorted_by(select, keys);
       return is_sorted ? keys.size() : 0;

@@ -62,13 +62,16 @@ bool should_page_cursor(const BoundSelect& select, const ScanNode& scan,
 }
 
 void read_in_pages(Pipeline& pipeline, std::vector<SortKey> keys, ExpressionUses uses,
-                   uint32_t min_row_count, PlanningContext& context) {
+                   uint32_t min_row_count, PlanningContext& context,
+                   std::optional<uint32_t> volatile_column) {
   if (!keys.empty()) pipeline.add_operator(SortNode{keys});
   if (pipeline.get_location() == Pipeline::Location::kCoordinator)
     return pipeline.compute_uses(uses);
   const bool needs_merge =
       pipeline.get_location() == Pipeline::Location::kSeveralShards && !keys.empty();
-  PagedReadNode read{context.variable_count++, min_row_count};
+  PagedReadNode read{.limit_variable = context.variable_count++,
+                     .min_row_count = min_row_count,
+                     .volatile_column = volatile_column};
   if (reads_all_shards(*find_scan(pipeline.get_root())))
     read.source_count = context.estimator.count_worker_loops();
   for (SortKey& key : keys) uses.push_back(&key.expression);

@@ -30,6 +30,7 @@ bool should_page_cursor(const BoundSelect& select, const ScanNode& scan,
 // replaces each of `uses` with a reference to its column. The expressions and the pipeline's
 // conditions must be movable.
 void read_in_pages(Pipeline& pipeline, std::vector<SortKey> keys, ExpressionUses uses,
-                   uint32_t min_row_count, PlanningContext& context);
+                   uint32_t min_row_count, PlanningContext& context,
+                   std::optional<uint32_t> volatile_column = std::nullopt);
 
 }  // namespace tessera

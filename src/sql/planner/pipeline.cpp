@@ -113,6 +113,11 @@ void Pipeline::project_distribution_columns(const ExpressionList& expressions) {
 
 const ScanNode* Pipeline::find_top_scan() const { return std::get_if<ScanNode>(&root_->operation); }
 
+ExpressionPtr Pipeline::add_row_probe(RowLockMode mode) {
+  std::get<ScanNode>(root_->operation).probed_lock_mode = mode;
+  return make_column(count_output_columns(*root_) - 1, TypeId::kInt8);
+}
+
 void Pipeline::add_operator(PlanOperation operation) {
   if (const auto* project = std::get_if<ProjectNode>(&operation)) {
     project_distribution_columns(project->expressions);

@@ -37,6 +37,8 @@ class Pipeline {
 
   // Adds `operation` at the current location.
   void add_operator(PlanOperation operation);
+  // Sets ScanNode::probed_lock_mode of the top scan, and returns the new column.
+  ExpressionPtr add_row_probe(RowLockMode mode);
   // Moves to the coordinator, and runs `fragment` for the rows, which must have been projected.
   void add_keyed_gather(KeyedGatherNode gather, PlanNodePtr fragment);
 

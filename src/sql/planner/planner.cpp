@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/row_address.h"
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/table_definition.h"
 #include "sql/fragment/plan_finalizer.h"
@@ -10,10 +11,12 @@
 #include "sql/plan/session_accesses.h"
 #include "sql/planner/access_paths.h"
 #include "sql/planner/conditions.h"
+#include "sql/planner/conflict_deferral.h"
 #include "sql/planner/disjunctions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/key_change_condition.h"
 #include "sql/planner/keyed_scan.h"
+#include "sql/planner/merge_planner.h"
 #include "sql/planner/output_pullup.h"
 #include "sql/planner/query_estimates.h"
 #include "sql/planner/relocation.h"
@@ -21,6 +24,7 @@
 #include "sql/planner/rewrite_safety.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
+#include "sql/planner/row_security.h"
 #include "sql/planner/select_planner.h"
 #include "sql/planner/source_order.h"
 #include "sql/planner/trigger_planner.h"
@@ -30,7 +34,7 @@ namespace tessera {
 namespace {
 
 bool needs_keyed_scan(const ExpressionPtr& expression) {
-  return expression && needs_coordinator(*expression);
+  return expression && (needs_coordinator(*expression) || uses_stored_key(expression));
 }
 
 // Among the matches that differ only in the bound of an inequality, keeps the least restrictive: if
@@ -60,6 +64,16 @@ bool try_aggregate_matches(KeyedScanBuilder& scan, Pipeline& pipeline) {
 template <typename Statement, typename Modification>
 PlanNodePtr plan_modification(Statement& statement, Modification& modification,
                               std::span<Assignment> assignments, PlanningContext& context) {
+  if (statement.locked_rows) {
+    KeyedScanBuilder scan(statement.relation, 0, nullptr, context);
+    for (Assignment& target : assignments) {
+      target.value =
+          scan.localize_expression(target.value, context.session_accesses.changes_settings());
+    }
+    Pipeline rows = read_locked_rows(*statement.locked_rows, statement.where, scan.get_inputs());
+    rows.add_keyed_gather({}, make_plan_node(std::move(modification), scan.take_scan()));
+    return rows.take_root();
+  }
   // A volatile function or a trigger can run between two returned rows. Only a keyed write can
   // pause there.
   const bool can_call_between_rows =
@@ -203,7 +217,30 @@ StatementDefinition plan_command(BoundCommand& command, PlanningContext& context
           [&](BoundSelect& select) {
             return StatementDefinition{.root = plan_select(std::move(select), context, demand)};
           },
-          [&](auto& modification) { return plan_with_returning(modification, context); },
+          [&](BoundInsert& insert) {
+            reject_volatile_conflict_action(insert, context);
+            place_policies(insert);
+            defer_conflict_action(insert, context);
+            const ExpressionPtr check = insert.policies.insert_check;
+            StatementDefinition definition = plan_with_returning(insert, context);
+            if (check) add_insert_check(check, *definition.root);
+            return definition;
+          },
+          [&](BoundUpdate& update) {
+            place_policies(update, context.estimator.get_context());
+            return plan_with_returning(update, context);
+          },
+          [&](BoundDelete& deletion) {
+            place_policies(deletion);
+            return plan_with_returning(deletion, context);
+          },
+          [&](const std::unique_ptr<BoundMerge>& merge) {
+            const auto plan_write = [&](BoundCommand write) {
+              return plan_command(write, context, RowDemand::kAllRows).root;
+            };
+            return StatementDefinition{.command = CommandKind::kMerge,
+                                       .root = plan_merge(*merge, context, plan_write)};
+          },
       },
       command);
 }
@@ -309,7 +346,7 @@ std::shared_ptr<const StatementPlan> plan_bound_statement(
   definition.is_cursor = statement.is_cursor;
   definition.result_columns = std::move(statement.result_columns);
   definition.parameter_types = std::move(statement.parameter_types);
-  apply_indexes(definition, context.estimator);
+  apply_indexes(definition, context.estimator, /*is_cursor=*/demand == RowDemand::kSomeRows);
   return create_statement_plan(std::move(definition));
 }
 

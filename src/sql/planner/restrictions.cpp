@@ -169,8 +169,9 @@ ColumnRestriction derive_column_restriction(const RelationDescriptor& table,
   return derive_restriction(filter, *make_column(column_index, table.columns[column_index].type));
 }
 
-bool covers_all_rows(const IndexDescriptor& index) {
-  return index.state == IndexState::kValid && index.predicate.empty();
+bool covers_all_rows(const RelationDescriptor& table, const IndexDescriptor& index) {
+  return table.is_covered(index.partition_oid) && index.state == IndexState::kValid &&
+         index.predicate.empty() && !index.is_inverted && !index.is_exclusion;
 }
 
 }  // namespace
@@ -198,7 +199,7 @@ std::optional<uint32_t> find_selective_column(const RelationDescriptor& table,
   if (!table.primary_key.empty() && is_selective(table.primary_key[0], true))
     return table.primary_key[0];
   for (const IndexDescriptor& index : table.indexes) {
-    if (covers_all_rows(index) && is_selective(index.keys[0].column, true))
+    if (covers_all_rows(table, index) && is_selective(index.keys[0].column, true))
       return index.keys[0].column;
   }
   return std::nullopt;
@@ -207,7 +208,7 @@ std::optional<uint32_t> find_selective_column(const RelationDescriptor& table,
 bool is_leading_key_column(const RelationDescriptor& table, uint32_t column_index) {
   return (!table.primary_key.empty() && table.primary_key[0] == column_index) ||
          absl::c_any_of(table.indexes, [&](const IndexDescriptor& index) {
-           return covers_all_rows(index) && index.keys[0].column == column_index;
+           return covers_all_rows(table, index) && index.keys[0].column == column_index;
          });
 }
 
@@ -217,7 +218,7 @@ bool selects_one_row(const RelationDescriptor& table, const ExpressionPtr& filte
   };
   return (!table.primary_key.empty() && absl::c_all_of(table.primary_key, has_one_value)) ||
          absl::c_any_of(table.indexes, [&](const IndexDescriptor& index) {
-           return covers_all_rows(index) && index.has_unique_entries() &&
+           return covers_all_rows(table, index) && index.has_unique_entries() &&
                   std::ranges::all_of(index.keys, has_one_value, &IndexKey::column);
          });
 }
@@ -242,6 +243,11 @@ ScanNode build_scan(std::shared_ptr<const RelationDescriptor> relation, Expressi
   if (table.is_hash_distributed() &&
       !absl::c_linear_search(table.primary_key, table.placement.distribution_column)) {
     restrict_column(table.placement.distribution_column);
+  }
+  if (!table.partitioning) return scan;
+  for (const uint32_t index : table.partitioning.list_key_columns(table.oid)) {
+    if (std::ranges::count(scan.restrictions, index, &ColumnRestriction::column_index) == 0)
+      restrict_column(index);
   }
   return scan;
 }

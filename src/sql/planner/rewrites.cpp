@@ -6,7 +6,9 @@
 
 #include "sql/plan/plan_traversal.h"
 #include "sql/planner/conditions.h"
+#include "sql/planner/constant_sources.h"
 #include "sql/planner/rewrite_safety.h"
+#include "sql/planner/row_security.h"
 #include "sql/planner/window_inputs.h"
 
 namespace tessera {
@@ -55,6 +57,7 @@ bool push_condition(const ExpressionPtr& condition, BoundSelect& select) {
   }
   const ExpressionPtr inner = substitute_columns(condition, select.outputs);
   if (!inner || inner->contains_kind(ExpressionKind::kWindowCall)) return false;
+  if (select.security_condition && !is_leakproof(inner)) return false;
   ColumnSet columns;
   collect_columns(inner, columns);
   for (const WindowNode& window : select.windows) {
@@ -212,6 +215,7 @@ void inline_cte(BoundSource& source, PlanningContext& context) {
 }
 
 void merge_simple_subqueries(BoundSelect& select, PlanningContext& context) {
+  inline_constant_sources(select, context);
   inline_cte(select.source, context);
   auto* source = std::get_if<std::unique_ptr<BoundSelect>>(&select.source);
   if (source == nullptr) return;
@@ -229,7 +233,8 @@ void merge_simple_subqueries(BoundSelect& select, PlanningContext& context) {
   const auto can_merge = [&](const ExpressionPtr& output) {
     return can_copy(output) || can_copy(rewrite_expression(output, remove_deferred_subquery));
   };
-  if (!only_filters_and_projects(**source) || !absl::c_all_of((*source)->outputs, can_merge))
+  if (!only_filters_and_projects(**source) || !absl::c_all_of((*source)->outputs, can_merge) ||
+      ((*source)->security_condition && !can_merge_restricted_source(select, **source)))
     return;
   const std::unique_ptr<BoundSelect> subquery = std::move(*source);
   ExpressionUses uses = list_source_uses(select);
@@ -238,6 +243,9 @@ void merge_simple_subqueries(BoundSelect& select, PlanningContext& context) {
     *use = replace_columns(
         *use, [&](const Expression& column) { return subquery->outputs[column.index]; });
   }
+  select.security_condition = subquery->security_condition;
+  if (select.security_condition)
+    select.where = guard_condition(select.where, select.security_condition);
   if (subquery->where) {
     select.where =
         select.where ? make_conjunction({subquery->where, select.where}) : subquery->where;
@@ -306,6 +314,7 @@ std::optional<DecorrelatedSubquery> decorrelate_subquery(const Expression& conju
   if (subquery.kind == Subquery::Kind::kExists) simplify_existence_test(select);
   merge_simple_subqueries(select, context);
   if (!only_filters_and_projects(select) ||
+      (select.security_condition && !absl::c_all_of(select.outputs, is_leakproof)) ||
       VariableSearch(subquery.variables).is_used_by(select.source)) {
     return std::nullopt;
   }

@@ -4,6 +4,8 @@
 
 #include "sql/binder/index_definition.h"
 #include "sql/executor/restrictions.h"
+#include "sql/plan/inverted_query.h"
+#include "sql/planner/conditions.h"
 #include "sql/planner/costs.h"
 #include "sql/planner/restrictions.h"
 #include "types/comparison.h"
@@ -21,6 +23,8 @@ constexpr double kOneShardLimitFactor = 2;
 // Each worker event loop finds its own first rows, and merging its shards adds to their cost.
 constexpr double kSeveralShardLimitFactor = 20;
 constexpr double kMaxLookupFraction = 0.99;
+// The rows that a search of an inverted index finds if no sampled value passes it.
+constexpr double kRareSearchFraction = 0.001;
 
 // Returns the fraction of the rows that have the first value of `column` in the order of `key`, or
 // 0 if that value is rare.
@@ -54,8 +58,13 @@ ScanMethods::ScanMethods(std::shared_ptr<const RelationDescriptor> table, Expres
     distribution_key_ = make_key(*make_column(index, table_->columns[index].type));
   }
   if (table_->primary_key.empty()) methods_.emplace_back();
+  IndexList inverted_indexes;
   for (BoundIndex& index : bind_table_indexes(table_, estimator.get_context())) {
     if (!can_scan_index(index, filter_, estimator.get_context())) continue;
+    if (index.descriptor.is_inverted) {
+      inverted_indexes.push_back(std::move(index));
+      continue;
+    }
     const ScanOrder scan_order = find_scan_order(*table_, index, filter_, order.keys);
     Method& method = methods_.emplace_back();
     for (const ExpressionPtr& key : index.keys) method.keys.push_back(make_key(*key));
@@ -64,7 +73,31 @@ ScanMethods::ScanMethods(std::shared_ptr<const RelationDescriptor> table, Expres
       method.order = scan_order;
     method.index = std::move(index);
   }
+  if (!inverted_indexes.empty()) add_inverted_method(inverted_indexes);
   estimate_keys();
+}
+
+void ScanMethods::add_inverted_method(const IndexList& indexes) {
+  ExpressionList conjuncts;
+  append_conjuncts(filter_, conjuncts);
+  const auto is_searched = [&](const ExpressionPtr& conjunct, const BoundIndex& index) {
+    return is_index_searchable(*conjunct, index, indexes);
+  };
+  for (const BoundIndex& index : indexes) {
+    if (absl::c_any_of(conjuncts,
+                       [&](const auto& conjunct) { return is_searched(conjunct, index); }))
+      inverted_indexes_.push_back(index);
+  }
+  if (inverted_indexes_.empty()) return;
+  std::erase_if(conjuncts, [&](const ExpressionPtr& conjunct) {
+    return absl::c_none_of(indexes, std::bind_front(is_searched, conjunct));
+  });
+  inverted_condition_ = make_conjunction(std::move(conjuncts));
+  // The first method reads the table.
+  Method method = methods_.front();
+  method.order = {};
+  method.is_inverted = true;
+  methods_.push_back(std::move(method));
 }
 
 ScanMethods::Key ScanMethods::make_key(const Expression& expression) const {
@@ -83,6 +116,8 @@ void ScanMethods::estimate_keys() {
   };
   if (const auto index = distribution_key_.column_index)
     estimate_key(distribution_key_, table_->columns[*index].type.id);
+  if (inverted_condition_)
+    inverted_fraction_ = estimator_.estimate_selectivity(inverted_condition_, rows_);
   for (Method& method : methods_) {
     if (!method.index) continue;
     for (size_t position = 0; position < method.keys.size(); ++position)
@@ -98,17 +133,23 @@ void ScanMethods::use_statistics() {
   rows_ = estimator_.estimate_table(table_);
   match_count_ = std::max(1.0, rows_.row_count * estimator_.estimate_selectivity(filter_, rows_));
   estimate_keys();
+  if (!inverted_condition_ || !order_.row_limit) return;
+  // An ordered scan for a rare value reads the whole table, so the choice needs evidence.
+  const double fraction = std::max(
+      kRareSearchFraction, estimator_.test_sampled_values(inverted_condition_, rows_).value_or(0));
+  match_count_ = std::max(1.0, *match_count_ * fraction / std::max(inverted_fraction_, 1e-9));
+  inverted_fraction_ = fraction;
 }
 
 bool ScanMethods::has_choice() const {
   const auto is_secondary = [](const Method& method) {
-    return method.index && !method.index->is_primary_key();
+    return method.is_inverted || (method.index && !method.index->is_primary_key());
   };
   if (absl::c_none_of(methods_, is_secondary) || (filter_ && selects_one_row(*table_, filter_)))
     return false;
   return absl::c_any_of(methods_, [&](const Method& method) {
     if (!is_secondary(method)) return false;
-    if (reads_tied_rows(method)) return true;
+    if (method.is_inverted || reads_tied_rows(method)) return true;
     if (!filter_) return false;
     if (method.order.key_count > 0 && !is_equality(&distribution_key_.restriction)) return true;
     for (const Key& key : method.keys) {
@@ -198,7 +239,11 @@ ScanMethods::Cost ScanMethods::estimate_method(const Method& method,
     seek_count = range_count + std::min(seek_count, row_count);
   }
   row_count *= estimate_limit_fraction(method, shard_count);
-  const bool is_secondary = method.index && !method.index->is_primary_key();
+  if (method.is_inverted) {
+    row_count *= inverted_fraction_;
+    seek_count += shard_count;
+  }
+  const bool is_secondary = method.is_inverted || (method.index && !method.index->is_primary_key());
   const double row_cost = (is_secondary ? kIndexedRowCost : 1) +
                           (method.order.key_count == order_.keys.size() ? 0 : kSortedRowCost);
   // Between many ranges, a scan passes the entries instead of seeking.
@@ -223,7 +268,8 @@ double ScanMethods::estimate_cost(std::span<const LookupKey> keys) const {
 uint32_t ScanMethods::apply_best_method(ScanNode& scan) {
   Method& best = *std::ranges::min_element(
       methods_, {}, [&](const Method& method) { return estimate_method(method, {}).total; });
-  if (!best.index) return 0;
+  if (best.is_inverted) scan.inverted_indexes = std::move(inverted_indexes_);
+  if (!best.index || best.is_inverted) return 0;
   const bool selects_shards = estimate_method(best, {}).selects_shards;
   IndexAccess access{.index = std::move(*best.index)};
   for (Key& key : best.keys) {

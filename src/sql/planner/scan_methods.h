@@ -56,6 +56,8 @@ class ScanMethods {
     std::vector<Key> keys{};
     double predicate_fraction = 1;
     ScanOrder order{};
+    // It searches `inverted_indexes_` within the key ranges of the table.
+    bool is_inverted = false;
   };
   struct Cost {
     double total = 0;
@@ -63,6 +65,8 @@ class ScanMethods {
   };
 
   [[nodiscard]] Key make_key(const Expression& expression) const;
+  // Keeps those of `indexes` that can narrow the rows, and adds a method if there are any.
+  void add_inverted_method(const IndexList& indexes);
   void estimate_keys();
   [[nodiscard]] Key add_lookup(const Key& key, std::span<const LookupKey> lookup_keys) const;
   // Whether the rows that `method` reads for the row limit depend on the number of ties.
@@ -81,6 +85,10 @@ class ScanMethods {
   std::optional<double> match_count_;
   Key distribution_key_;
   std::vector<Method> methods_;
+  IndexList inverted_indexes_;
+  // The conjuncts of the filter that they search for, and the fraction of the rows that pass those.
+  ExpressionPtr inverted_condition_;
+  double inverted_fraction_ = 1;
 };
 
 }  // namespace tessera

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "common/sql_error.h"
+#include "sql/binder/row_address.h"
 #include "sql/functions/prefilter.h"
 #include "sql/functions/registry.h"
 #include "sql/planner/aggregate_rewrites.h"
@@ -39,7 +40,9 @@ constexpr uint32_t kMinCursorPageRowCount = 128;
 // returns their conjunction or null. It is called in their order, unless none can suspend.
 ExpressionPtr split_coordinator_conjuncts(
     ExpressionPtr& condition, absl::FunctionRef<bool(const ExpressionPtr&)> needs_rows) {
-  if (condition == nullptr || condition->volatility == Volatility::kImmutable) return nullptr;
+  if (condition == nullptr ||
+      (condition->volatility == Volatility::kImmutable && !uses_stored_key(condition)))
+    return nullptr;
   ExpressionList conjuncts;
   append_conjuncts(condition, conjuncts);
   ExpressionList worker_conjuncts;
@@ -158,8 +161,8 @@ class SelectPlanner {
     const bool has_subplan = select.where && select.where->contains_kind(ExpressionKind::kSubplan);
     const bool is_table = std::holds_alternative<BoundTable>(select.source);
     if (select.lock_policy && context.can_be_suspended) mark_joined_tests(select.where, context);
-    if (select.lock_policy &&
-        (is_join || has_subplan || (is_table && has_calls_before_lock(select)))) {
+    if (select.lock_policy && (is_join || has_subplan || uses_stored_key(select.where) ||
+                               (is_table && has_calls_before_lock(select)))) {
       for (const BoundSortKey& key : select.order_by) {
         if (!is_movable(*select.outputs[key.output_index])) {
           throw_unsupported_locking("a join and ORDER BY a volatile function or a subquery");
@@ -185,7 +188,7 @@ class SelectPlanner {
       bool follows_repeated_call = false;
       ExpressionList prefilters;
       select.where = split_coordinator_conjuncts(filter, [&](const ExpressionPtr& conjunct) {
-        if (needs_coordinator(*conjunct)) return true;
+        if (needs_coordinator(*conjunct) || uses_stored_key(conjunct)) return true;
         if (!repeats_calls || conjunct->is_row_independent()) return false;
         const bool is_repeated = depends_on_fetch(conjunct, context);
         // A later conjunct must not fail for a row that such a call removes.
@@ -545,7 +548,14 @@ class SelectPlanner {
         derive_limit_demand(select_, demand_) == RowDemand::kFewRows && !select_.where &&
         (!scan.filter || is_movable(*scan.filter)) &&
         absl::c_all_of(keys, [](const SortKey& key) { return is_movable(*key.expression); });
-    if (is_paged) {
+    std::optional<uint32_t> probe_column;
+    if (is_paged && policy.wait_policy == LockWaitPolicy::kSkipLocked &&
+        (policy.mode == kUpdateLock || policy.mode == kNoKeyUpdateLock)) {
+      ExpressionPtr probe = pipeline_.add_row_probe(policy.mode);
+      probe_column = uses.size();
+      uses.push_back(&probe);
+      read_in_pages(pipeline_, std::move(keys), uses, /*min_row_count=*/0, context_, probe_column);
+    } else if (is_paged) {
       read_in_pages(pipeline_, std::move(keys), uses, kMinLockedPageRowCount, context_);
     } else if (ExpressionPtr condition = select_.where) {
       uses.push_back(&condition);
@@ -561,6 +571,7 @@ class SelectPlanner {
                                           .filter = scan.filter,
                                           .shard_column = shard_column->index,
                                           .key_column = key_column->index,
+                                          .probe_column = probe_column,
                                           .policy = policy});
     if (select_.where) pipeline_.add_operator(FilterNode{select_.where});
   }
@@ -574,8 +585,27 @@ class SelectPlanner {
   Pipeline pipeline_;
 };
 
+// PostgreSQL evaluates the select list before the lock attempt, and so also for the skipped rows.
+void reject_effects_before_skipping(const BoundSelect& select, const PlanningContext& context) {
+  if (!select.lock_policy || select.lock_policy->wait_policy != LockWaitPolicy::kSkipLocked) return;
+  bool has_effect = false;
+  for (const ExpressionPtr& output : std::span(select.outputs).first(select.columns.size())) {
+    has_effect |= has_effectful_call(output);
+    visit_expression(*output, [&](const Expression& node) {
+      if (node.kind != ExpressionKind::kSubplan) return;
+      const BoundSubquery& subquery = context.subqueries[node.index];
+      has_effect |= subquery.is_correlated && has_side_effects(subquery.select, context);
+    });
+  }
+  if (!has_effect) return;
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 "SKIP LOCKED with side effects or row locks in the select list is not supported")
+      .with_hint("Lock the rows in a subquery, and call the function in the outer query.");
+}
+
 void rewrite_select(BoundSelect& select, PlanningContext& context, RowDemand demand) {
   merge_simple_subqueries(select, context);
+  reject_effects_before_skipping(select, context);
   pull_up_outputs(select, context);
   if (select.lock_policy && !list_early_outputs(select, context, demand).empty())
     throw_unsupported_locking("ORDER BY and a subquery with side effects in the select list");

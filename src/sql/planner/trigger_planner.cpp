@@ -1,16 +1,22 @@
 #include "sql/planner/trigger_planner.h"
 
+#include "sql/binder/trigger_binder.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
 #include "sql/plan/trigger_conditions.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/keyed_scan.h"
+#include "sql/planner/merge_planner.h"
 #include "sql/planner/relocation.h"
 
 namespace tessera {
 namespace {
 
 constexpr TriggerType kBeforeRow = kBeforeTrigger | kRowTrigger;
+
+template <typename Statement>
+constexpr TriggerType kStatementEvent =
+    std::is_same_v<Statement, BoundDelete> ? kDeleteEvent : kUpdateEvent;
 
 // Whether the write must take its rows from a TriggerNode of the stage kRows.
 bool needs_row_stage(const TriggerSet& triggers, TriggerType event) {
@@ -73,6 +79,8 @@ class TriggerRootBuilder {
 template <typename Statement>
 Pipeline plan_modified_rows(Statement& statement, ExpressionList outputs,
                             PlanningContext& context) {
+  if (statement.locked_rows)
+    return read_locked_rows(*statement.locked_rows, statement.where, std::move(outputs));
   BoundFromItem source{.source = BoundTable{statement.relation}};
   source.column_count = count_source_columns(source.source);
   const bool is_view = statement.view_rows != nullptr;
@@ -124,7 +132,8 @@ PlanNodePtr plan_view_change(Statement& statement, ExpressionList change_row, si
   }
   const auto column_count = static_cast<uint32_t>(change_row.size());
   Pipeline rows = plan_modified_rows(statement, std::move(change_row), context);
-  rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count});
+  rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count,
+                                kStatementEvent<Statement>});
   rows.project_rows(std::move(statement.returning));
   return builder.take_root(rows.take_root());
 }
@@ -146,7 +155,13 @@ PlanNodePtr plan_keyed_write(Statement& statement, ExpressionList change_row,
   }
   const auto column_count = static_cast<uint32_t>(change_row.size());
   Pipeline rows = plan_modified_rows(statement, std::move(change_row), context);
-  rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count});
+  rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count,
+                                kStatementEvent<Statement>});
+  if (const ExpressionPtr& check = statement.policies.update_check) {
+    const ExpressionPtr stored_row_check = statement.triggers->substitute_stored_values(check);
+    rows.add_operator(
+        FilterNode{shift_columns(stored_row_check, std::ssize(statement.relation->columns))});
+  }
   rows.project_rows(scan.get_inputs());
   rows.add_keyed_gather({}, make_plan_node(std::move(write), scan.take_scan()));
   return rows.take_root();
@@ -171,23 +186,43 @@ bool assigns_enforced_key(const RelationDescriptor& table,
   });
 }
 
-// Gives `modification` a TriggerSet, which can be empty.
-template <typename Modification>
-void record_row_order(Modification& modification, TriggerType events,
-                      std::span<const Assignment> assignments) {
-  const RelationDescriptor& table = *modification.relation;
-  TriggerSet triggers =
-      modification.triggers ? *modification.triggers : TriggerSet{modification.relation, events};
+// Gives a modification of `table` a set of `triggers`, which can be empty.
+void record_row_order(std::shared_ptr<const TriggerSet>& triggers,
+                      const std::shared_ptr<const RelationDescriptor>& table, TriggerType events,
+                      std::span<const Assignment> assignments, const BindingContext& context) {
+  TriggerSet result = triggers ? *triggers : *create_trigger_set(context, table, events, {});
   // A BEFORE trigger can change any column.
-  triggers.captures_keys = has_enforced_keys(table, events) ||
-                           assigns_enforced_key(table, assignments) ||
-                           triggers.has_trigger(kBeforeRow, kUpdateEvent);
-  modification.triggers = std::make_shared<TriggerSet>(std::move(triggers));
+  result.captures_keys = has_enforced_keys(*table, events) ||
+                         assigns_enforced_key(*table, assignments) ||
+                         result.has_trigger(kBeforeRow, kUpdateEvent);
+  triggers = std::make_shared<TriggerSet>(std::move(result));
+}
+
+void record_row_order(BoundCommand& command, const BindingContext& context) {
+  std::span<const Assignment> assignments;
+  if (auto* insert = std::get_if<BoundInsert>(&command)) {
+    if (insert->on_conflict) assignments = insert->on_conflict->assignments;
+    record_row_order(insert->triggers, insert->relation,
+                     assignments.empty() ? kInsertEvent : kInsertEvent | kUpdateEvent, assignments,
+                     context);
+  } else if (auto* update = std::get_if<BoundUpdate>(&command)) {
+    record_row_order(update->triggers, update->relation, kUpdateEvent, update->assignments,
+                     context);
+  } else if (auto* deletion = std::get_if<BoundDelete>(&command)) {
+    record_row_order(deletion->triggers, deletion->relation, kDeleteEvent, {}, context);
+  } else {
+    BoundMerge& merge = *std::get<std::unique_ptr<BoundMerge>>(command);
+    TriggerType events = 0;
+    for (const MergeNode::Clause& clause : merge.node.clauses) events |= clause.event;
+    if (merge.update) assignments = merge.update->assignments;
+    record_row_order(merge.triggers, merge.node.relation, events, assignments, context);
+  }
 }
 
 const TriggerSet* find_triggers(const BoundCommand& command) {
   return std::visit(
       Overloaded{[](const BoundSelect& /*select*/) -> const TriggerSet* { return nullptr; },
+                 [](const std::unique_ptr<BoundMerge>& merge) { return merge->triggers.get(); },
                  [](const auto& modification) { return modification.triggers.get(); }},
       command);
 }
@@ -205,16 +240,7 @@ void prepare_combined_modifications(BoundCommand& main_command, PlanningContext&
       }))
     return;
   for (BoundCommand* command : commands) {
-    if (auto* insert = std::get_if<BoundInsert>(command)) {
-      std::span<const Assignment> assignments;
-      if (insert->on_conflict) assignments = insert->on_conflict->assignments;
-      record_row_order(*insert, assignments.empty() ? kInsertEvent : kInsertEvent | kUpdateEvent,
-                       assignments);
-    } else if (auto* update = std::get_if<BoundUpdate>(command)) {
-      record_row_order(*update, kUpdateEvent, update->assignments);
-    } else {
-      record_row_order(std::get<BoundDelete>(*command), kDeleteEvent, {});
-    }
+    record_row_order(*command, context.estimator.get_context());
     const TriggerSet& triggers = *find_triggers(*command);
     context.has_trigger_between_rows |=
         triggers.has_early_row_trigger() || has_volatile_condition(triggers);
@@ -226,7 +252,8 @@ PlanNodePtr plan_with_triggers(BoundInsert& insert, PlanningContext& context) {
   const RelationDescriptor& relation = *triggers->relation;
   const size_t column_count = relation.columns.size();
   const bool is_view = relation.kind == RelationKind::kView;
-  const bool defers_updates = triggers->has_trigger(kBeforeRow, kUpdateEvent);
+  const bool defers_updates = triggers->has_trigger(kBeforeRow, kUpdateEvent) ||
+                              (insert.on_conflict && insert.on_conflict->deferred);
   ExpressionList change_row;
   if (triggers->captures_rows() || defers_updates) {
     if (insert.on_conflict) insert.on_conflict->returns_old_row = true;
@@ -247,9 +274,10 @@ PlanNodePtr plan_with_triggers(BoundInsert& insert, PlanningContext& context) {
         std::ranges::any_of(relation.columns, &ColumnDescriptor::is_generated);
     rows = make_plan_node(ProjectNode{make_change_row(relation, {}, list_row_columns(relation, 0))},
                           std::move(rows));
-    rows = make_plan_node(TriggerNode{TriggerNode::Stage::kRows, triggers,
-                                      static_cast<uint32_t>(triggers->count_change_columns())},
-                          std::move(rows));
+    rows = make_plan_node(
+        TriggerNode{TriggerNode::Stage::kRows, triggers,
+                    static_cast<uint32_t>(triggers->count_change_columns()), kInsertEvent},
+        std::move(rows));
     rows = make_plan_node(ProjectNode{list_row_columns(relation, column_count)}, std::move(rows));
     if (has_generated_column)
       rows = make_plan_node(ProjectNode{triggers->stored_values}, std::move(rows));
@@ -274,7 +302,7 @@ PlanNodePtr plan_with_triggers(BoundUpdate& update, PlanningContext& context) {
   TriggerRootBuilder builder(
       triggers, update.returning,
       triggers->captures_rows() ? make_change_row(relation, {}, columns) : ExpressionList());
-  if (!needs_row_stage(*triggers, kUpdateEvent))
+  if (!needs_row_stage(*triggers, kUpdateEvent) && !update.policies.update_check)
     return builder.take_root(plan_node(std::move(update), context).root);
   UpdateNode write{assign_triggered_row(*triggers, first_new_column), update.check_constraints,
                    update.returning};

@@ -48,6 +48,7 @@ struct Votes {
 // Returns the shards that must be asked again.
 Task<std::vector<ShardId>> request_vote(DriverSession& session, RpcPeer& peer,
                                         const proto::PrepareRequest& request, Votes& votes) {
+  session.expedite_if_hot();
   const auto result = co_await peer.call_method<proto::PrepareResponse>(request);
   if (is_outcome_unknown(result) && !request.participant_shard_ids().empty()) {
     votes.has_unknown_vote = true;
@@ -83,51 +84,13 @@ Task<> collect_vote(DriverSession& session, RpcPeer& peer, const proto::PrepareR
   co_await calls.wait_for_tasks();
 }
 
-// The ReceiptRequests of one transaction. Their responses can arrive after it has ended.
-struct Receipts {
-  void add_receipt(EventLoop& loop, const proto::ReceiptResponse& receipt) {
-    if (receipt.max_vote_timestamp() == 0) return;
-    max_timestamp = std::max(max_timestamp, receipt.max_vote_timestamp());
-    release_time = std::max(
-        release_time, loop.get_time() + Duration(receipt.acknowledgement_delay_nanoseconds()));
-    if (++receipt_count < releases.get_groups().size()) return;
-    for (auto& [peer, request] : releases.get_groups()) {
-      request.set_commit_timestamp(compute_commit_timestamp(max_timestamp));
-      request.set_acknowledgement_delay_nanoseconds(get_remaining_time(loop, release_time).count());
-      peer->send_message(request);
-    }
-  }
-
-  PeerGroups<proto::ReleaseRequest> releases;
-  size_t receipt_count = 0;
-  Timestamp max_timestamp = 0;
-  TimePoint release_time = TimePoint::min();
-};
-
-// It is a task so that it starts after those that send the PrepareRequests.
-Task<> request_receipts(DriverSession& session) {
-  const auto receipts = std::make_shared<Receipts>(
-      group_participants<proto::ReleaseRequest>(session.transaction, /*includes_home=*/true));
-  auto requests =
-      group_participants<proto::ReceiptRequest>(session.transaction, /*includes_home=*/true);
-  for (const auto& [peer, request] : requests.get_groups()) {
-    peer->start_call<proto::ReceiptResponse>(
-        request, kNoTimeout, [&loop = session.context.loop, receipts](const auto& result) {
-          receipts->add_receipt(loop, result.response);
-        });
-  }
-  co_return;
-}
-
 // Aborts the transaction and throws after a no vote.
-Task<Votes> collect_votes(DriverSession& session, PeerGroups<proto::PrepareRequest> requests,
-                          bool needs_receipts = false) {
+Task<Votes> collect_votes(DriverSession& session, PeerGroups<proto::PrepareRequest> requests) {
   Votes votes;
   TaskGroup calls(session.context.loop);
   for (const auto& [peer, request] : requests.get_groups()) {
     calls.start_task(collect_vote(session, *peer, request, votes));
   }
-  if (needs_receipts) calls.start_task(request_receipts(session));
   try {
     co_await calls.wait_for_tasks();
   } catch (const SqlError&) {
@@ -173,10 +136,12 @@ Task<> commit_in_parallel(DriverSession& session) {
     session.add_lock_tokens(request);
     for (const auto& [shard_id, participant] : transaction.participants) {
       if (shard_id != get_home_shard(transaction.id)) request.add_participant_shard_ids(shard_id);
+      if (transaction.needs_receipts && participant.accepts_receipts)
+        request.add_receipt_shard_ids(shard_id);
     }
+    request.set_holds_hot_lock(transaction.holds_hot_lock);
   }
-  const Votes votes =
-      co_await collect_votes(session, std::move(requests), transaction.needs_receipts);
+  const Votes votes = co_await collect_votes(session, std::move(requests));
   Timestamp commit_timestamp = compute_commit_timestamp(votes.max_timestamp);
   if (votes.has_unknown_vote) commit_timestamp = co_await resolve_commit(session);
   session.observe_timestamp(commit_timestamp);
@@ -202,6 +167,7 @@ Task<> commit_sequentially(DriverSession& session) {
     return transaction.participants.at(home_shard)
         .peer->call_method<proto::CommitResponse>(request);
   };
+  session.expedite_if_hot();
   auto result = co_await call_home_shard();
   while (is_refused_by_drain(result)) {
     co_await session.context.loop.sleep_for(kMigrationPollInterval);

@@ -4,7 +4,9 @@
 
 #include "metadata/cluster_client.h"
 #include "metadata/time/snapshot_clock.h"
+#include "sql/executor/lock_attempts.h"
 #include "transaction/commit_announcer.h"
+#include "transaction/driver/loop_shards.h"
 #include "transaction/driver/snapshot_validity.h"
 
 namespace tessera {
@@ -47,6 +49,8 @@ struct DriverContext {
   // A moving average of the time for which snapshots needed acknowledgements to be delayed.
   Duration snapshot_duration = 1ms;
   SnapshotValidity snapshot_validity{};
+  LoopShardsCache loop_shards{};
+  LockAttempts lock_attempts{loop};
 };
 
 // Paces the attempts to reach a shard's primary.

@@ -52,6 +52,8 @@ struct ParticipantShard {
   // That failure can mean that the shard has lost the transaction, which the next rollback
   // verifies.
   bool has_failed_read = false;
+  // As in ExecuteResponse.
+  bool accepts_receipts = false;
 };
 
 // The locking calls of one transaction whose streams were destroyed before their responses.
@@ -77,6 +79,8 @@ struct TransactionRecord {
   bool allows_parallel_commit = true;
   // See ExecuteResponse.requests_receipts.
   bool needs_receipts = false;
+  // As in ExecuteResponse.
+  bool holds_hot_lock = false;
   // An ExecuteRequest has committed the transaction.
   bool is_committed = false;
   bool is_committing = false;
@@ -93,6 +97,8 @@ struct TransactionRecord {
   absl::btree_map<ShardId, ParticipantShard> participants;
   bool is_serializable = false;
   absl::btree_map<ShardId, ReadSet> read_sets;
+  // What it has read on all shards, until complete_read_sets.
+  ReadSet common_reads;
   // The relations that it has created, even if a rollback to a savepoint has undone that.
   absl::btree_map<RelationId, uint32_t> creation_command_ids;
   // Transactions that were committing when this one took a row lock over from them, and theirs.
@@ -109,7 +115,19 @@ struct TransactionRecord {
   // can change, because SERIALIZABLE can rewrite and index only the tables that it has created.
   void record_read(const proto::ReadRange& range) {
     if (!creation_command_ids.contains(range.relation_id()))
-      read_sets[range.shard_id()].add_range(range);
+      (range.is_on_all_shards() ? common_reads : read_sets[range.shard_id()]).add_range(range);
+  }
+  // Precedes each use of `read_sets`.
+  void complete_read_sets(uint32_t shard_count) {
+    const proto::ReadRanges common = std::exchange(common_reads, {}).list_ranges();
+    for (const proto::ReadRange& range : common.ranges()) {
+      for (ShardId id = 0; id < shard_count; ++id) read_sets[id].add_range(range);
+    }
+  }
+
+  void add_receipt_shard(ShardId shard_id) {
+    const auto participant = participants.find(shard_id);
+    if (participant != participants.end()) participant->second.accepts_receipts = true;
   }
 
   [[nodiscard]] bool has_home_participant() const {
@@ -189,6 +207,10 @@ struct DriverSession {
   template <typename Request>
   void add_lock_tokens(Request& request) const {
     request.mutable_lock_tokens()->Add(lock_tokens.begin(), lock_tokens.end());
+  }
+  // Precedes a message to a worker or the client.
+  void expedite_if_hot() const {
+    if (transaction.holds_hot_lock) context.loop.expedite_next_message();
   }
   void throw_if_canceled() const {
     if (cancellation && !transaction.is_committed) throw SqlError(*cancellation);

@@ -42,6 +42,7 @@ Task<> send_read_check(RpcPeer& peer, proto::ExecuteRequest request, RetryPacer&
 Task<bool> try_check_reads(DriverSession& session, RetryPacer& pacer) {
   bool needs_retry = false;
   ClusterView& view = session.context.cluster_view;
+  session.transaction.complete_read_sets(view.get_shard_count());
   PeerGroups<proto::ExecuteRequest> requests;
   for (const auto& [shard_id, reads] : session.transaction.read_sets) {
     add_request_shard(requests.open_group(view.get_primary_peer(shard_id)), shard_id,

@@ -111,7 +111,10 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       command_id_(session.statement.command_id),
       snapshot_command_id_(session.statement.snapshot_command_id),
       snapshot_(session.statement.snapshot),
-      shard_count_(request_.shards.size()),
+      reads_all_shards_(request_.shards.empty() && !request_.program.empty() &&
+                        !request_.takes_locks),
+      shard_count_(reads_all_shards_ ? session.context.cluster_view.get_shard_count()
+                                     : request_.shards.size()),
       savepoint_id_(rollback_savepoint_id),
       is_rollback_(rollback_savepoint_id != 0),
       reports_reads_(is_rollback_ ? session.transaction.is_serializable
@@ -125,11 +128,16 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
                     !request_.program.empty() &&
                     (snapshot_ == 0 || !session.transaction.missed_shard_ids.empty());
   // Otherwise read_batch sends the request, after the snapshot or the earlier requests.
-  if (!needs_snapshot_ && !follows_refused_call() &&
-      session.context.snapshot_validity.try_use_snapshot(session.context.cluster_view.get_map(),
-                                                         snapshot_) &&
-      find_missed_shards(session.transaction, snapshot_command_id_) == nullptr)
-    send_calls(std::exchange(request_.shards, {}));
+  const bool can_send = !needs_snapshot_ && !follows_refused_call() &&
+                        session.context.snapshot_validity.try_use_snapshot(
+                            session.context.cluster_view.get_map(), snapshot_) &&
+                        find_missed_shards(session.transaction, snapshot_command_id_) == nullptr;
+  if (reads_all_shards_) {
+    if (can_send && try_send_to_all_loops()) return;
+    request_.shards.resize(shard_count_);
+    for (ShardId id = 0; id < shard_count_; ++id) request_.shards[id].shard_id = id;
+  }
+  if (can_send) send_calls(std::exchange(request_.shards, {}));
 }
 
 // A mark costs the shard an undo log. A statement's only request needs none if it has one shard,
@@ -278,9 +286,42 @@ void RequestStream::send_calls(std::vector<ShardInput> shards,
   }
 }
 
+bool RequestStream::try_send_to_all_loops() {
+  ClusterView& view = session_.context.cluster_view;
+  for (const auto& [shard_id, participant] : session_.transaction.participants) {
+    if (participant.peer != &view.get_primary_peer(shard_id) ||
+        participant.epoch != view.get_map().shards[shard_id].epoch)
+      return false;
+  }
+  for (const auto& loop : session_.context.loop_shards.list_loops(view)) {
+    auto call = std::make_shared<Call>(view.get_primary_peer(loop->shard_ids.front()), this);
+    call->loop_shards = loop;
+    send_call(call, /*holds_other_locks=*/true);
+    calls_.push_back(std::move(call));
+  }
+  return true;
+}
+
+void RequestStream::add_loop_shards(const LoopShards& loop, proto::ExecuteRequest& request) const {
+  const auto copy_values = [](const auto& values, auto& field) {
+    field.Reserve(static_cast<int>(values.size()));
+    std::ranges::copy(values, field.AddNAlreadyReserved(static_cast<int>(values.size())));
+  };
+  copy_values(loop.shard_ids, *request.mutable_shard_ids());
+  copy_values(loop.epochs, *request.mutable_epochs());
+  for (const auto& [shard_id, participant] : session_.transaction.participants) {
+    const auto found = std::ranges::lower_bound(loop.shard_ids, shard_id);
+    if (found == loop.shard_ids.end() || *found != shard_id) continue;
+    request.mutable_prior_request_counts()->Resize(static_cast<int>(found - loop.shard_ids.begin()),
+                                                   0);
+    request.add_prior_request_counts(participant.request_count);
+  }
+}
+
 void RequestStream::send_call(const CallPointer& call, bool holds_other_locks) {
   const ReusedRequest reused_request(request_);
   proto::ExecuteRequest& request = reused_request.get_message();
+  if (call->loop_shards) add_loop_shards(*call->loop_shards, request);
   for (CallShard& shard : call->shards)
     add_request_shard(request, shard.id, shard.epoch, shard.prior_request_count,
                       std::move(shard.input));
@@ -290,10 +331,17 @@ void RequestStream::send_call(const CallPointer& call, bool holds_other_locks) {
   call->execution_id = request.execution_id();
   call->can_commit = request.run_program().commits();
   call->retry_delay_count = retry_delay_count_;
+  session_.expedite_if_hot();
   send_rpc(call, request);
   // A refused call is sent again.
   for (int index = 0; index < request.inputs_size(); ++index)
     call->shards[index].input.swap(*request.mutable_inputs(index));
+}
+
+void RequestStream::Call::expand_shards() {
+  const std::shared_ptr<const LoopShards> loop = std::move(loop_shards);
+  for (size_t index = 0; loop && index < loop->shard_ids.size(); ++index)
+    shards.push_back({.id = loop->shard_ids[index], .epoch = loop->epochs[index]});
 }
 
 std::vector<ShardInput> RequestStream::Call::list_inputs() const {
@@ -339,6 +387,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   for (const auto& wait : interrupted_waits_) *locking.add_interrupted_waits() = wait;
   locking.set_victim_rank(get_victim_rank());
   locking.set_holds_other_locks(holds_other_locks);
+  locking.set_holds_hot_lock(transaction.holds_hot_lock);
   if (retry_delay_count_ > 0)
     locking.set_transaction_age_nanoseconds(get_transaction_age(request).count());
   locking.set_savepoint_id(savepoint_id_);
@@ -498,6 +547,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
       continue;
     }
     if (result.status != RpcStatus::kOk) {
+      call->expand_shards();
       const Duration wait_duration = session_.context.loop.get_time() - wait_start_time;
       retry_pacer_.record_unreachable_primary(
           has_same_primaries(*call) ? get_unreachable_duration(result, wait_duration) : 0s);
@@ -512,6 +562,11 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
       session_.observe_change_consumers(result);
     }
     session_.transaction.needs_receipts |= response.requests_receipts();
+    if (response.accepts_receipts()) {
+      for (const CallShard& shard : call->shards) session_.transaction.add_receipt_shard(shard.id);
+    }
+    session_.transaction.holds_hot_lock |= response.holds_hot_lock();
+    session_.expedite_if_hot();
     if (response.is_speculative()) {
       session_.transaction.speculative_shard_ids.push_back(call->shards[0].id);
     }
@@ -519,9 +574,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
       auto& known_ids = session_.transaction.predecessor_ids;
       if (std::ranges::count(known_ids, id) == 0) known_ids.push_back(id);
     }
-    for (const proto::ReadRange& range : response.read_ranges()) {
-      session_.transaction.record_read(range);
-    }
+    if (!response.read_ranges().empty()) record_reads(*call, response);
     advance_read(*call, response);
     if (response.has_more()) {
       call->has_received_batch = true;
@@ -545,9 +598,25 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   co_return true;
 }
 
+void RequestStream::record_reads(Call& call, const proto::ExecuteResponse& response) {
+  for (const proto::ReadRange& range : response.read_ranges()) {
+    if (!range.is_on_all_shards() || reads_all_shards_) {
+      session_.transaction.record_read(range);
+      continue;
+    }
+    proto::ReadRange shard_range = range;
+    shard_range.set_is_on_all_shards(false);
+    for (const CallShard& shard : call.shards) {
+      shard_range.set_shard_id(shard.id);
+      session_.transaction.record_read(shard_range);
+    }
+  }
+}
+
 void RequestStream::advance_read(Call& call, proto::ExecuteResponse& response) {
   if (!call.position && !call.has_received_batch && !request_.takes_locks &&
       response.snapshot() != 0) {
+    call.expand_shards();
     call.position =
         std::make_unique<ReadPosition>(session_.context, response.snapshot(), call.list_inputs());
   }

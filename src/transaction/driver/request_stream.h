@@ -53,6 +53,8 @@ class RequestStream final : public ShardStream {
     uint64_t execution_id = 0;
     // Ascending.
     absl::InlinedVector<CallShard, 1> shards;
+    // In a read of all shards, it replaces `shards` until expand_shards.
+    std::shared_ptr<const LoopShards> loop_shards;
     bool can_commit = false;
     bool has_received_batch = false;
     // For a read with several batches. It passes on to the call that continues the read.
@@ -64,6 +66,8 @@ class RequestStream final : public ShardStream {
     // Empty while an RPC is outstanding.
     std::optional<RpcResult<proto::ExecuteResponse>> result;
 
+    // Precedes the uses of `shards` in a read. The results have no `prior_request_count`.
+    void expand_shards();
     [[nodiscard]] std::vector<ShardInput> list_inputs() const;
   };
   using CallPointer = std::shared_ptr<Call>;
@@ -73,6 +77,11 @@ class RequestStream final : public ShardStream {
   [[nodiscard]] Duration get_transaction_age(const proto::ExecuteRequest& request) const;
   // With `position`, all of `shards` have one primary.
   void send_calls(std::vector<ShardInput> shards, std::unique_ptr<ReadPosition> position = nullptr);
+  // Like send_calls for a read of all shards, without work for each. Returns false if a participant
+  // differs from the cluster map.
+  bool try_send_to_all_loops();
+  void add_loop_shards(const LoopShards& loop, proto::ExecuteRequest& request) const;
+  void record_reads(Call& call, const proto::ExecuteResponse& response);
   // Removes the rows that the read has delivered before a failure, and starts its next call.
   void advance_read(Call& call, proto::ExecuteResponse& response);
   void continue_read(std::unique_ptr<ReadPosition> position);
@@ -114,6 +123,7 @@ class RequestStream final : public ShardStream {
   uint32_t command_id_;
   uint32_t snapshot_command_id_;
   Timestamp snapshot_;
+  bool reads_all_shards_;
   size_t shard_count_;
   // The undo mark that the shards record before the request, or roll back to. 0 means none.
   uint32_t savepoint_id_;

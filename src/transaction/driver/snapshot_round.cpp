@@ -15,8 +15,15 @@ constexpr Duration kSnapshotTimeout = 30s;
 // An attempt that takes longer has probably waited for slow commits.
 constexpr Duration kSlowAttemptDuration = 50ms;
 
+bool are_all_workers_alive(const ClusterMap& map) {
+  return std::ranges::all_of(map.nodes, [](const auto& entry) {
+    return entry.second.role != NodeRole::kWorker || entry.second.is_alive;
+  });
+}
+
 std::vector<ShardId> list_shards_with_primary(const ClusterView& view) {
   std::vector<ShardId> shard_ids = list_all_shards(view);
+  if (are_all_workers_alive(view.get_map())) return shard_ids;
   std::erase_if(shard_ids, [&](ShardId shard_id) { return !has_live_primary(view, shard_id); });
   return shard_ids;
 }
@@ -81,6 +88,8 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
       group_by_primary(session.context.cluster_view, std::exchange(round->failed_shard_ids, {}));
   const EventLoop& loop = session.context.loop;
   const TimePoint send_time = loop.get_time();
+  SnapshotClock* clock =
+      session.statement.options.allows_clock_snapshots ? &session.context.snapshot_clock : nullptr;
   for (auto& [peer, group] : groups.get_groups()) {
     proto::SnapshotRequest request = prototype;
     request.mutable_shard_ids()->Assign(group.begin(), group.end());
@@ -88,9 +97,10 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
     ++round->pending_count;
     peer->start_call<proto::SnapshotResponse>(
         request, kNoTimeout,
-        [round, &loop, send_time, peer = peer,
+        [round, &loop, clock, send_time, peer = peer,
          shard_ids = std::move(group)](RpcResult<proto::SnapshotResponse> result) {
           round->max_timestamp = std::max(round->max_timestamp, result.response.timestamp());
+          if (clock != nullptr && result.response.has_time_lease()) clock->record_time_lease();
           round->result.has_wait_expired |= result.response.has_wait_expired();
           if (result.response.has_primary_age_nanoseconds()) {
             round->result.min_primary_age = std::min(
@@ -368,12 +378,13 @@ Task<Timestamp> acquire_transaction_snapshot(DriverSession& session) {
   TransactionRecord& transaction = session.transaction;
   if (transaction.snapshot == 0) {
     const ClusterView& view = session.context.cluster_view;
-    const std::vector<ShardId> all_shard_ids = list_all_shards(view);
     std::vector<ShardId> shard_ids = list_shards_with_primary(view);
     transaction.snapshot =
         co_await agree_on_snapshot(session, {}, shard_ids, /*requires_all_shards=*/false);
-    std::ranges::set_difference(all_shard_ids, shard_ids,
-                                std::back_inserter(transaction.missed_shard_ids));
+    if (shard_ids.size() < view.get_shard_count()) {
+      std::ranges::set_difference(list_all_shards(view), shard_ids,
+                                  std::back_inserter(transaction.missed_shard_ids));
+    }
     session.retain_snapshot(transaction.snapshot);
   }
   session.context.snapshot_validity.check_snapshot(session.context.cluster_view.get_map(),

@@ -125,6 +125,10 @@ class DriverTransaction final : public DistributedTransaction {
     return ids;
   }
 
+  [[nodiscard]] Timestamp get_latest_timestamp() const override {
+    return session_.latest_timestamp;
+  }
+  void observe_timestamp(Timestamp timestamp) override { session_.observe_timestamp(timestamp); }
   [[nodiscard]] TransactionId get_committed_id() const override {
     return session_.transaction.is_committed ? session_.transaction.id : 0;
   }
@@ -152,6 +156,14 @@ class DriverTransaction final : public DistributedTransaction {
     } else {
       session_.statement.snapshot = co_await collect_snapshot(session_, relations, shard_ids);
     }
+  }
+
+  LockAttempts* find_lock_attempts() override {
+    const StatementRecord& statement = session_.statement;
+    const bool has_own_snapshot =
+        statement.options.isolation_level == IsolationLevel::kReadCommitted &&
+        statement.snapshot_command_id == 0;
+    return has_own_snapshot ? &session_.context.lock_attempts : nullptr;
   }
 
   [[nodiscard]] Timestamp get_shareable_snapshot() const override {
@@ -551,6 +563,7 @@ class DriverTransaction final : public DistributedTransaction {
   // A shard without reads must still test the writes against other transactions' reads.
   Task<> validate_reads() {
     TransactionRecord& transaction = session_.transaction;
+    transaction.complete_read_sets(get_shard_count());
     for (const auto& [shard_id, participant] : transaction.participants)
       transaction.read_sets[shard_id];
     ShardRequest request{.takes_locks = true, .operation = ShardOperation::kValidateReads};
@@ -631,6 +644,13 @@ class LoopTransactionDriver final : public TransactionDriver {
         [this](const proto::DeadlockProbe& probe, RpcCaller /*caller*/) {
           const auto target = session_index_.find(probe.target_transaction_id());
           if (target != session_index_.end()) forward_deadlock_probe(*target->second, probe);
+        });
+    rpc_node.register_handler<proto::ReceiptRequest>(
+        [this](const proto::ReceiptRequest& request, RpcCaller /*caller*/) {
+          const auto holder = session_index_.find(request.transaction_id());
+          if (holder == session_index_.end()) return;
+          holder->second->transaction.needs_receipts = true;
+          holder->second->transaction.add_receipt_shard(request.shard_id());
         });
     register_abort_notice_handler(context_, [this](TransactionId id) {
       const auto target = session_index_.find(id);

@@ -11,6 +11,9 @@ PrimaryTable::PrimaryTable(const ShardEnvironment& environment, const Primaries&
     indexes_.resize(shard_id, kNoIndex);
     indexes_.push_back(entries_.size());
     entries_.push_back({primary, primary->get_epoch(), !primary->get_spills().is_empty()});
+    shard_ids_.push_back(shard_id);
+    epochs_.push_back(entries_.back().epoch);
+    has_spills_ |= entries_.back().has_spills;
   }
 }
 

@@ -3,8 +3,10 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "transaction/participant/commit/shard_participant.h"
@@ -25,7 +27,12 @@ class PrimaryTable {
   PrimaryTable(const ShardEnvironment& environment, const Primaries& primaries);
 
   [[nodiscard]] bool is_current() const { return generation_ == environment_.shard_generation; }
-  [[nodiscard]] size_t get_primary_count() const { return entries_.size(); }
+  // Whether the entries are exactly these shards with these epochs, and have no spills.
+  [[nodiscard]] bool has_only_shards(std::span<const ShardId> shard_ids,
+                                     std::span<const Epoch> epochs) const {
+    return !has_spills_ && std::ranges::equal(shard_ids, shard_ids_) &&
+           std::ranges::equal(epochs, epochs_);
+  }
   // Returns null if the shard had no primary here.
   [[nodiscard]] const Entry* find_entry(ShardId shard_id) const {
     if (shard_id >= indexes_.size() || indexes_[shard_id] == kNoIndex) return nullptr;
@@ -49,6 +56,10 @@ class PrimaryTable {
   const ShardEnvironment& environment_;
   uint64_t generation_;
   std::vector<Entry> entries_;
+  // Parallel to `entries_`.
+  std::vector<ShardId> shard_ids_;
+  std::vector<Epoch> epochs_;
+  bool has_spills_ = false;
   // In `entries_`, by ShardId.
   std::vector<uint32_t> indexes_;
   // The results of find_common_relation.

@@ -53,12 +53,8 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   }
 
   std::optional<TimePoint> find_oldest_transaction_start(bool allows_migration) override {
+    if (allows_migration) primary_->get_migration().record_demand();
     return primary_->find_oldest_transaction_start(allows_migration);
-  }
-  bool has_session_locks() override {
-    return std::ranges::any_of(primary_->get_locks().get_transactions(), [](const auto& entry) {
-      return entry.second->locks.is_session_lock;
-    });
   }
   void set_draining(bool is_draining) override { primary_->set_draining(is_draining); }
   void refuse_older_transactions() override { primary_->refuse_older_transactions(); }

@@ -29,6 +29,10 @@ class ShardSet {
   [[nodiscard]] bool is_migrating(ShardId shard_id, TransactionId id) const;
   // Returns 0 if this loop has no replica of the shard.
   [[nodiscard]] LogIndex get_applied_index(ShardId shard_id) const;
+  // See Replica::get_predecessor_epoch. This loop has a replica of the shard.
+  [[nodiscard]] Epoch get_predecessor_epoch(ShardId shard_id) const {
+    return replicas_.at(shard_id)->get_predecessor_epoch();
+  }
   // Returns a current table. It keeps its primaries alive, and so their rows after a move.
   std::shared_ptr<PrimaryTable> get_primary_table();
   // Notified when prepared transactions have lost their coordinator's connection.

@@ -4,12 +4,12 @@ import shutil
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psycopg
 import pytest
 
+from harness.backups import suspend_backup, wait_for_restore_step
 from harness.concurrency import wait_until
 from harness.programs import TESSERA_BINARY, run_tessera
 from harness.psql_script import run_script
@@ -26,6 +26,7 @@ INSERT INTO "odd 'name"";" VALUES (E'tab\t\\.\nline', -1), (NULL, 1);
 ALTER TABLE "odd 'name"";" ADD CONSTRAINT positive CHECK (size > 0) NOT VALID, OWNER TO clerk;
 COMMENT ON CONSTRAINT positive ON "odd 'name"";" IS 'Old rows violate it';
 CREATE DATABASE "host=x 'y'";
+CREATE TABLE digests AS SELECT md5(generate_series(1, 5000)::text);
 """
 DESCRIPTION_SCRIPT = r"""
 SELECT table_name::text, table_type, command FROM tessera_tables ORDER BY 1;
@@ -60,27 +61,7 @@ def test_restore_keeps_every_kind_of_object(shared_cluster, create_cluster, back
 
 
 SWAP_TABLES = "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b"
-
-
-@contextmanager
-def suspend_backup(cluster, tmp_path, stage):
-    """Runs a backup, which a wrapper suspends "before" or "after" the last database's pg_dump."""
-    environment = cluster.get_environment()
-    run_script("CREATE TABLE a AS SELECT 1 id; CREATE TABLE b AS SELECT 2 id;", environment)
-    dump = f'{shutil.which("pg_dump")} "$@"'
-    pause = f"touch {tmp_path}/suspended; until [ -e {tmp_path}/resumed ]; do sleep 0.05; done"
-    (tmp_path / "pg_dump").write_text(
-        f'#!/bin/sh -e\ncase "$*" in *postgres*) exec {dump}; esac\n'
-        + (f"{pause}; {dump}" if stage == "before" else f"{dump}; {pause}"))
-    (tmp_path / "pg_dump").chmod(0o700)
-    environment["PATH"] = f"{tmp_path}:{environment['PATH']}"
-    with ThreadPoolExecutor() as executor:
-        backup = executor.submit(run_tessera, "backup", tmp_path / "backup", env=environment)
-        try:
-            wait_until((tmp_path / "suspended").exists)
-            yield executor, backup
-        finally:
-            (tmp_path / "resumed").touch()
+CREATE_TABLES = "CREATE TABLE a AS SELECT 1 id; CREATE TABLE b AS SELECT 2 id"
 
 
 def restore_tables(create_cluster, tmp_path):
@@ -90,37 +71,25 @@ def restore_tables(create_cluster, tmp_path):
         return connection.execute("SELECT a.id, b.id FROM a, b").fetchall()
 
 
-@pytest.mark.parametrize("stage", ["before", "after"])
-def test_ddl_waits_for_a_backup(cluster, create_cluster, tmp_path, stage):
-    with cluster.open_connection() as migration, cluster.open_connection() as monitor:
-        with suspend_backup(cluster, tmp_path, stage) as (executor, backup):
-            swap = executor.submit(migration.execute, SWAP_TABLES)
-            wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
-        swap.result()
-    assert "Starting again" not in backup.result().stderr
+@pytest.mark.parametrize("migration", [
+    SWAP_TABLES, "DROP TABLE a, b", "TRUNCATE a; ALTER TABLE b ALTER id TYPE bigint USING 7",
+    "SELECT create_distributed_table('a', 'id'); ALTER TABLE b ADD note text; DELETE FROM b"])
+def test_ddl_neither_waits_for_a_backup_nor_changes_it(
+        cluster, create_cluster, tmp_path, migration):
+    cluster.run_script(CREATE_TABLES)
+    with suspend_backup(cluster, tmp_path / "backup") as output:
+        cluster.run_script(f"SET lock_timeout = '20s'; {migration}; VACUUM")
+    assert "Starting again" not in "".join(output)
+    assert cluster.run_script("SELECT count(*) FROM pg_replication_slots") == "0"
     assert restore_tables(create_cluster, tmp_path) == [(1, 2)]
 
 
-def test_migration_holds_a_sequence_and_waits_for_a_backup(cluster, create_cluster, tmp_path):
-    with cluster.open_connection() as migration, cluster.open_connection() as monitor:
-        migration.execute("CREATE SEQUENCE numbers; SET lock_timeout = '20s'")
-        with suspend_backup(cluster, tmp_path, "before") as (executor, backup):
-            change = executor.submit(
-                migration.execute, f"ALTER SEQUENCE numbers RESTART 5; {SWAP_TABLES}")
-            wait_until(lambda: monitor.execute("TABLE tessera_lock_waits").fetchall())
-        change.result()
-    assert "Starting again" not in backup.result().stderr
+def test_backup_does_not_wait_for_a_migration(cluster, create_cluster, tmp_path):
+    cluster.run_script(CREATE_TABLES)
+    with cluster.open_connection() as migration, migration.transaction():
+        migration.execute(f"SELECT create_distributed_table('a', 'id'); {SWAP_TABLES}")
+        cluster.run_tool("backup", tmp_path / "backup")
     assert restore_tables(create_cluster, tmp_path) == [(1, 2)]
-
-
-def test_migration_does_not_deadlock_with_the_sessions_of_a_backup(cluster, tmp_path):
-    with cluster.open_connection() as migration:
-        with suspend_backup(cluster, tmp_path, "before") as (executor, backup):
-            migration.execute(
-                "SET lock_timeout = '60s'; BEGIN; SELECT create_distributed_table('a', 'id')")
-            change = executor.submit(migration.execute, "ALTER TABLE b ADD note text; COMMIT")
-        change.result()
-    assert backup.result().returncode == 0
 
 
 def test_backup_succeeds_beside_repeated_rewrites(cluster, tmp_path):
@@ -129,10 +98,8 @@ def test_backup_succeeds_beside_repeated_rewrites(cluster, tmp_path):
         backup = executor.submit(run_tessera, "backup", tmp_path, env=cluster.get_environment())
         calls = ["create_distributed_table('a', 'id')", "undistribute_table('a')"]
         while not backup.done():
-            # The backup's LOCK TABLE can reach the shards in another order.
-            with suppress(psycopg.errors.DeadlockDetected):
-                connection.execute(f"SELECT {calls[0]}")
-                calls.reverse()
+            connection.execute(f"SELECT {calls[0]}")
+            calls.reverse()
     assert backup.result().returncode == 0
 
 
@@ -142,17 +109,17 @@ def test_schema_cannot_take_the_name_of_one_that_backups_omit(shared_cluster):
             connection.execute("CREATE SCHEMA s; ALTER SCHEMA s RENAME TO information_schema")
 
 
-def test_backup_starts_again_after_losing_its_locks(cluster, create_cluster, tmp_path):
-    with suspend_backup(cluster, tmp_path, "after") as (_, backup):
-        with cluster.open_connection() as migration:
-            migration.execute("SELECT pg_terminate_backend(pid) FROM pg_stat_activity"
-                              " WHERE query LIKE 'SAVEPOINT%'")
-            migration.execute(SWAP_TABLES)
-    assert "changed during the backup" in backup.result().stderr
-    assert restore_tables(create_cluster, tmp_path) == [(2, 1)]
+def test_backup_starts_again_after_losing_its_slot(cluster, create_cluster, tmp_path):
+    cluster.run_script(CREATE_TABLES)
+    with suspend_backup(cluster, tmp_path / "backup") as output:
+        cluster.run_script("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots")
+        wait_until(lambda: cluster.run_script("SELECT count(*) FROM pg_replication_slots") == "0")
+        cluster.run_script("DROP TABLE a; CREATE TABLE a AS SELECT 3 id")
+    assert "Starting again" in "".join(output)
+    assert restore_tables(create_cluster, tmp_path) == [(3, 2)]
 
 
-def test_backup_ignores_changes_that_do_not_wait_for_it(cluster, create_cluster, tmp_path):
+def test_backup_ignores_later_changes(cluster, create_cluster, tmp_path):
     query = """SELECT enum_range(NULL::state)::text, history::text, numbers.last_value,
         (SELECT last_value FROM dropped), has_table_privilege('clerk', 'orders', 'SELECT'),
         (SELECT count(*) FROM pg_index) FROM orders, numbers"""
@@ -164,22 +131,17 @@ def test_backup_ignores_changes_that_do_not_wait_for_it(cluster, create_cluster,
             FROM generate_series(1, 2);
             GRANT SELECT ON orders TO clerk""")
         expected_rows = connection.execute(query).fetchall()
-        with suspend_backup(cluster, tmp_path, "before") as (executor, backup):
+        with suspend_backup(cluster, tmp_path / "backup") as output:
             result = run_tessera("backup", tmp_path / "backup", env=cluster.get_environment(),
                                  check=False)
             assert "in use by another backup" in result.stderr
             connection.execute("""
                 DELETE FROM orders WHERE nextval = 70; CREATE UNIQUE INDEX ON orders (history);
                 SELECT setval('numbers', 1); DROP SEQUENCE dropped;
-                ALTER ROLE clerk RENAME TO former_clerk""")
-            rename = executor.submit(
-                connection.execute, "ALTER TYPE state RENAME VALUE 'paid' TO 'settled';"
-                                    "ALTER TYPE state RENAME VALUE 'open' TO 'paid'")
-            with cluster.open_connection() as monitor:
-                wait_until(lambda: rename.done()
-                           or monitor.execute("TABLE tessera_lock_waits").fetchall())
-        rename.result()
-    assert "Starting again" not in backup.result().stderr
+                ALTER ROLE clerk RENAME TO former_clerk;
+                ALTER TYPE state RENAME VALUE 'paid' TO 'settled';
+                ALTER TYPE state RENAME VALUE 'open' TO 'paid'""")
+    assert "Starting again" not in "".join(output)
     target = create_cluster()
     run_tessera("restore", tmp_path / "backup", env=target.get_environment())
     with target.open_connection() as connection:
@@ -195,7 +157,7 @@ def test_backup_directory_is_private(shared_cluster, tmp_path):
 def test_backup_needs_no_temporary_directory(shared_cluster, tmp_path):
     environment = {**shared_cluster.get_environment(), "TMPDIR": str(tmp_path / "missing")}
     run_tessera("backup", tmp_path, env=environment)
-    assert (tmp_path / "manifest.json").exists()
+    assert (tmp_path / "manifest").exists()
 
 
 def test_backup_does_not_overwrite_files(shared_cluster, backup_directory):
@@ -204,19 +166,23 @@ def test_backup_does_not_overwrite_files(shared_cluster, backup_directory):
     assert "is not empty" in result.stderr
 
 
-@pytest.mark.parametrize("file_name", ["manifest.json", "00000008.zst"])
+@pytest.mark.parametrize("pattern", ["manifest", "*.rows", "manifest.json", "00000008.zst"])
 @pytest.mark.parametrize("damage", ["missing", "truncated", "changed"])
-def test_damaged_backup_is_refused_by_name(backup_directory, tmp_path, file_name, damage):
-    path = shutil.copytree(backup_directory, tmp_path / "copy") / file_name
+def test_damaged_backup_is_refused_by_name(backup_directory, tmp_path, pattern, damage):
+    """The last two patterns are files of release 0.3."""
+    shutil.copytree(backup_directory, tmp_path / "current")
+    subprocess.run(["tar", "--extract", "--file", SCRIPT_DIRECTORY / "backups/0.3.tar.xz",
+                    "./full"], cwd=tmp_path, check=True)
+    path = next(tmp_path.glob(f"*/{pattern}"))
     contents = path.read_bytes()
     if damage == "missing":
         path.unlink()
     elif damage == "truncated":
         path.write_bytes(contents[:-5])
     else:
-        path.write_bytes(contents.replace(b"samples", b"simples")[:-1] + b" ")
+        path.write_bytes(contents.replace(b"samples", b"simples")[:-1] + bytes([contents[-1] ^ 1]))
     result = run_tessera("restore", "--verify-only", path.parent, check=False)
-    assert result.returncode == 1 and file_name in result.stderr
+    assert result.returncode == 1 and path.name in result.stderr
 
 
 def test_backup_under_load_and_moves_passes_the_audit(create_cluster, tmp_path):
@@ -255,8 +221,7 @@ def test_backup_under_load_and_moves_passes_the_audit(create_cluster, tmp_path):
     target = create_cluster(workers=5, shards=16)
     command = [TESSERA_BINARY, "restore", "--jobs=2", tmp_path / "incremental"]
     with subprocess.Popen(command, env=target.get_environment()) as restore:
-        wait_until(lambda: restore.poll() is not None or "1" in run_script(
-            "SELECT 1 FROM orders LIMIT 1", target.get_environment()))
+        wait_for_restore_step(target, restore)
         target.kill_nodes("worker-2")
     assert restore.returncode == 0
     script = f"\\set sellers 10\n{AUDIT_SCRIPT}"
@@ -284,7 +249,7 @@ def assert_restored_documents(create_cluster, connection, *restore_arguments):
 
 
 def count_row_bytes(directory):
-    return sum(path.stat().st_size for path in directory.glob("*.zst"))
+    return sum(path.stat().st_size for path in directory.iterdir())
 
 
 def test_incremental_backup_stores_only_differences(create_cluster, tmp_path):
@@ -308,7 +273,7 @@ def test_incremental_backup_stores_only_differences(create_cluster, tmp_path):
         moved = full.rename(tmp_path / "moved")
         run_tessera("backup", full, env=environment)
         result = run_tessera("restore", "--verify-only", incremental, check=False)
-        assert result.returncode == 1 and "full/0000" in result.stderr
+        assert result.returncode == 1 and "full/manifest" in result.stderr
         assert_restored_documents(create_cluster, connection, "--base", moved, incremental)
 
 
@@ -316,11 +281,9 @@ def test_backup_continues_after_a_worker_is_killed(create_cluster, tmp_path):
     source = create_cluster(shards=32)
     with source.open_connection() as connection:
         load_documents(connection)
-        command = [TESSERA_BINARY, "backup", "--jobs=1", tmp_path]
-        with subprocess.Popen(command, env=source.get_environment()) as backup:
-            wait_until(lambda: backup.poll() is not None or (tmp_path / "00000003.zst").exists())
+        with suspend_backup(source, "--jobs=1", tmp_path) as output:
             source.kill_nodes("worker-2")
-        assert backup.returncode == 0
+        assert "Starting again" not in "".join(output)
         assert_restored_documents(create_cluster, connection, tmp_path)
 
 

@@ -1,10 +1,8 @@
 """`tessera restore` of unusual objects, and of those that a cluster refuses."""
 
-import ctypes
-import json
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
+from harness.backups import wait_for_restore_step, write_text_backup
 from harness.concurrency import wait_until
 from harness.programs import run_tessera
 from harness.psql_script import run_script
@@ -75,31 +73,11 @@ def describe_cluster(cluster):
             if not line.startswith(("\\restrict", "\\unrestrict"))]
 
 
-def replace_saved_rows(directory, table_name, rows):
-    """Replaces the only file of a table in the backup `directory`, with a valid checksum."""
-    checksum_function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    checksum_function.restype = ctypes.c_uint64
-    checksum_function.argtypes = [ctypes.c_char_p, ctypes.c_size_t]
-    manifest = json.loads((directory / "manifest.json").read_text())
-    (file,) = (file for database in manifest["contents"]["databases"]
-               for table in database["tables"] if table["copy_target"].startswith(table_name)
-               for part in table["parts"] for file in part)
-    # A Zstandard frame with a one-byte content size and one uncompressed block.
-    frame = (b"\x28\xb5\x2f\xfd\x20" + bytes([len(rows)])
-             + (len(rows) << 3 | 1).to_bytes(3, "little") + rows)
-    (directory / file["name"]).write_bytes(frame)
-    file.update(size=len(rows), checksum=checksum_function(frame, len(frame)))
-    contents = json.dumps(manifest["contents"], separators=(",", ":")).encode()
-    manifest["checksum"] = checksum_function(contents, len(contents))
-    (directory / "manifest.json").write_text(json.dumps(manifest))
-
-
-def restore_script(create_cluster, tmp_path, script, edit_backup=lambda: None):
+def restore_script(create_cluster, tmp_path, script):
     """Returns a cluster that has run `script`, its restored copy, and the restore's result."""
     source, target = (create_cluster(workers=3, shards=4) for _ in range(2))
     assert not [line for line in run_script(script, source.get_environment()) if "ERROR" in line]
     run_tessera("backup", tmp_path, env=source.get_environment())
-    edit_backup()
     result = run_tessera("restore", tmp_path, env=target.get_environment(), check=False)
     return source, target, result
 
@@ -110,7 +88,6 @@ def test_restore_keeps_unusual_objects(create_cluster, tmp_path):
     description = describe_cluster(source)
     assert "bigint|9223372036854775807|u" in description and "The shop's" in "".join(description)
     assert describe_cluster(target) == description
-    # With the new OIDs, pg_dump prints the default that names an index within CREATE TABLE.
     source.kill_nodes()
     run_tessera("backup", tmp_path / "second", env=target.get_environment())
     second_target = create_cluster(workers=3, shards=4)
@@ -129,9 +106,9 @@ def test_restore_keeps_row_that_add_column_has_enlarged(create_cluster, tmp_path
         query, source.get_environment())
 
 
-def test_restore_loads_all_else_and_names_each_failure(create_cluster, tmp_path):
-    rows = "".join("invalid\n" if key == 20 else f"{key}\n" for key in range(1, 51)).encode()
-    _, target, result = restore_script(create_cluster, tmp_path, """
+def test_text_restore_loads_all_else_and_names_each_failure(create_cluster, tmp_path):
+    source, target = (create_cluster(workers=3, shards=4) for _ in range(2))
+    source.run_script("""
         SET TimeZone = 'Asia/Tokyo';
         CREATE TABLE events (id int UNIQUE CHECK (id > 0),
             starts_at timestamptz CONSTRAINT at_noon CHECK (extract(hour FROM starts_at) = 12));
@@ -140,7 +117,14 @@ def test_restore_loads_all_else_and_names_each_failure(create_cluster, tmp_path)
         CREATE TABLE notes (id int PRIMARY KEY);
         INSERT INTO notes SELECT generate_series(1, 50);
         CREATE TABLE orders AS SELECT generate_series(1, 100) id;
-        """, lambda: replace_saved_rows(tmp_path, "public.notes", rows))
+        """)
+    rows = {f"public.{name}": source.run_script(f"COPY {name} TO STDOUT") + "\n"
+            for name in ("events", "notes", "orders")}
+    rows["public.notes"] = rows["public.notes"].replace("20\n", "invalid\n")
+    script = subprocess.check_output(
+        ["pg_dump", "--schema-only"], env=source.get_environment(), text=True)
+    write_text_backup(tmp_path / "backup", script, rows)
+    result = run_tessera("restore", tmp_path / "backup", env=target.get_environment(), check=False)
     failures = [line for line in result.stderr.splitlines() if line.startswith("FAILED")]
     assert result.returncode == 1 and len(failures) == 2, result.stderr
     assert "rows of public.notes, line 20 of" in failures[0]
@@ -155,6 +139,36 @@ def test_restore_loads_all_else_and_names_each_failure(create_cluster, tmp_path)
                 ("events_id_key", True, None), ("notes_pkey", True, None)]
 
 
+def restart_catalog_primary(cluster, connection):
+    cluster.kill_nodes(*connection.execute(
+        "SELECT primary_worker FROM tessera_shards WHERE shard_id = 0").fetchone())
+    cluster.start_nodes()
+    run_tessera("admin", "wait", "--data-dir", cluster.directory)
+
+
+def test_text_restore_survives_failovers(create_cluster, tmp_path):
+    """BAK-3: each definition and each row takes effect once. No key would reveal a repeated row."""
+    source, target = (create_cluster(workers=3, shards=4) for _ in range(2))
+    names = [f"t{index}" for index in range(60)]
+    source.run_script("CREATE TABLE parents (id int PRIMARY KEY);" + "".join(
+        f"CREATE TABLE {name} (id serial, parent_id int REFERENCES parents);" for name in names))
+    script = subprocess.check_output(
+        ["pg_dump", "--schema-only"], env=source.get_environment(), text=True)
+    rows = {f"public.{name}": "7\t1\n" * 2000 for name in names} | {"public.parents": "1\n"}
+    write_text_backup(tmp_path / "backup", script, rows)
+    with target.start_tool("restore", tmp_path / "backup") as restore, target.open_connection(
+    ) as monitor:
+        for condition in ("pg_class WHERE relname = 't0'", "t0 LIMIT 1",
+                          "pg_constraint WHERE contype = 'f'"):
+            wait_until(lambda: restore.poll() is not None
+                       or monitor.execute(f"SELECT 1 FROM {condition}").fetchall())
+            restart_catalog_primary(target, monitor)
+    assert restore.returncode == 0
+    assert target.run_script("\\d t*") == source.run_script("\\d t*")
+    row_counts = target.run_script("".join(f"SELECT count(*) FROM {name};" for name in names))
+    assert row_counts.split() == ["2000"] * len(names)
+
+
 def test_restore_survives_failovers_of_the_catalog(create_cluster, tmp_path):
     source, target = (create_cluster(workers=3, shards=4) for _ in range(2))
     run_script("".join(
@@ -162,17 +176,39 @@ def test_restore_survives_failovers_of_the_catalog(create_cluster, tmp_path):
         f"SELECT create_distributed_table('t{index}', 'id'); INSERT INTO t{index} DEFAULT VALUES;"
         for index in range(60)), source.get_environment())
     run_tessera("backup", tmp_path, env=source.get_environment())
-    with ThreadPoolExecutor() as executor, target.open_connection() as monitor:
-        restore = executor.submit(run_tessera, "restore", tmp_path, env=target.get_environment())
-        for condition in ("pg_roles WHERE rolname = 'r0'", "pg_class WHERE relname = 't0'",
-                          "pg_constraint WHERE contype = 'f'"):
-            wait_until(lambda: restore.done()
-                       or monitor.execute(f"SELECT 1 FROM {condition}").fetchall())
-            target.kill_nodes(*monitor.execute(
-                "SELECT primary_worker FROM tessera_shards WHERE shard_id = 0").fetchone())
-            target.start_nodes()
-            run_tessera("admin", "wait", "--data-dir", target.directory)
-    restore.result()
+    with target.start_tool("restore", "--jobs=1", tmp_path) as restore, target.open_connection(
+    ) as monitor:
+        for _ in range(3):
+            wait_for_restore_step(target, restore)
+            restart_catalog_primary(target, monitor)
+    assert restore.returncode == 0
     query = "\\d t*\n\\du\n" + "".join(f"TABLE t{index};" for index in range(60))
     assert run_script(query, target.get_environment()) == run_script(
         query, source.get_environment())
+
+
+def test_restore_invalidates_indexes_that_cannot_be_built(create_cluster, tmp_path):
+    """BAK-2: a function that was replaced after its indexes were built loses no row."""
+    define_function = "CREATE OR REPLACE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS"
+    _, target, result = restore_script(create_cluster, tmp_path, f"""
+        CREATE EXTENSION btree_gist;
+        {define_function} 'SELECT -$1';
+        CREATE TABLE items (id int PRIMARY KEY, size int, span int4range,
+            CONSTRAINT disjoint EXCLUDE USING gist (f(id) WITH =, span WITH &&));
+        SELECT create_distributed_table('items', 'id');
+        INSERT INTO items SELECT id, id, '[0,1)' FROM generate_series(1, 100) id;
+        CREATE UNIQUE INDEX duplicated ON items (f(id));
+        CREATE INDEX dividing ON items ((1 / f(id)));
+        CREATE INDEX intact ON items (size);
+        {define_function} 'SELECT 0';
+        """)
+    failures = [line for line in result.stderr.splitlines() if line.startswith("FAILED")]
+    assert result.returncode == 1 and len(failures) == 3, result.stderr
+    query = """SELECT count(*), (SELECT string_agg(indexrelid::regclass::text, ',' ORDER BY
+        indexrelid) FROM pg_index WHERE NOT indisvalid) FROM items WHERE f(id) <= 0"""
+    assert target.run_script(query) == "100|disjoint,duplicated,dividing"
+    target.run_script(f"""
+        DELETE FROM items WHERE id > 90; UPDATE items SET size = 0;
+        {define_function} 'SELECT -$1'; REINDEX TABLE items""")
+    assert target.run_script(query) == "90|"
+    target.run_tool("check")

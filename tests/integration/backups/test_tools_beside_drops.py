@@ -2,12 +2,8 @@
 
 import subprocess
 
-from harness.concurrency import poll_until
+from harness.backups import suspend_backup
 from harness.promises import check_equal
-
-DUMP_SESSION_QUERY = (
-    "SELECT 1 FROM pg_stat_activity WHERE application_name = 'pg_dump' AND datname = 'tessera'"
-)
 
 
 def test_backup_fails_on_dropped_sequence(start_cluster, tmp_path):
@@ -15,15 +11,8 @@ def test_backup_fails_on_dropped_sequence(start_cluster, tmp_path):
     cluster = start_cluster(workers=3, threads=1)
     with cluster.open_connection() as connection:
         connection.execute("CREATE SEQUENCE numbers")
-        with cluster.start_tool("backup", tmp_path / "backup") as backup:
-            assert poll_until(
-                lambda: backup.poll() is not None
-                or connection.execute(DUMP_SESSION_QUERY).fetchall(),
-                timeout_seconds=30,
-                interval_seconds=0,
-            )
-            connection.execute("DROP SEQUENCE IF EXISTS numbers")
-            check_equal(backup.wait(timeout=60), 0)
+        with suspend_backup(cluster, tmp_path / "backup"):
+            connection.execute("DROP SEQUENCE numbers")
 
 
 DROP_ROLE = "DROP OWNED BY clerk; DROP ROLE clerk"
@@ -38,16 +27,8 @@ def test_backup_lacks_role_of_its_grants(start_cluster, tmp_path):
         "shop",
     )
     directory = tmp_path / "backup"
-    with source.open_connection(dbname="shop") as administrator:
-        with source.start_tool("backup", directory) as backup:
-            # Files 0 and 1 are the schema of `postgres`, and file 2 is that of `shop`.
-            assert poll_until(
-                lambda: backup.poll() is not None or (directory / "00000002.zst").exists(),
-                timeout_seconds=30,
-                interval_seconds=0.001,
-            )
-            administrator.execute(DROP_ROLE)
-            assert backup.wait(timeout=60) == 0, "tessera backup failed"
+    with suspend_backup(source, directory):
+        source.run_script(DROP_ROLE, "shop")
     source.stop_nodes()
 
     target = start_cluster(workers=3, threads=1)

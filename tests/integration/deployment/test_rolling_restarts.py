@@ -10,6 +10,7 @@ from collections import Counter
 import psycopg
 import pytest
 
+from harness.concurrency import start_thread, wait_until
 from harness.promises import check_promise
 
 BATCH_SIZE = 12
@@ -126,3 +127,18 @@ def test_admin_wait_trusts_last_heartbeat(start_cluster):
     has_succeeded = cluster.wait_for_catch_up(timeout_seconds=1)
     cluster.kill_nodes("worker-1")
     check_promise(not has_succeeded, "`admin wait` exited with 0 while worker-1 was paused")
+
+
+def test_stopping_coordinator_hides_its_error_behind_a_result(start_cluster):
+    """A client that sends one statement after another gets 57P01, not only a lost connection."""
+    cluster = start_cluster(workers=3, shards=4, coordinators=1)
+    connection = cluster.open_connection()
+    query = "SELECT count(*) FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(2)'"
+    sleep = start_thread(connection.execute, "SELECT pg_sleep(2)")
+    wait_until(lambda: cluster.run_script(query) == "1")
+    cluster.signal_nodes(signal.SIGTERM, "coordinator-1")
+    sleep.result()
+    with pytest.raises(psycopg.OperationalError) as error:
+        connection.execute("SELECT 1")
+    # psycopg 3.1 drops the SQLSTATE of a FATAL error, and keeps its text.
+    check_promise("due to administrator command" in str(error.value), repr(error.value))

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.concurrency import start_thread
+from harness.concurrency import start_thread, wait_until
 from harness.wire_client import SYNC, SqlError, encode_query, encode_statement, extract_rows
 
 CLIENT_COUNT = 8
@@ -57,6 +57,31 @@ def repeat_until_reruns(cluster, clients, run_scenario, rerun_count):
 
 def update_job(job_id):
     return f"UPDATE jobs SET state = 'done' WHERE id = {job_id}"
+
+
+def test_rerun_after_a_lock_wait_speculates_again(cluster, connection):
+    """A run with exclusive locks is never repeated, so a second rerun follows a speculative one."""
+    blocker = cluster.open_wire_connection()
+    statements = ["CALL increment_counter()", update_job(1)]
+
+    def count_reruns():
+        return cluster.read_metric("coordinator-1", "speculation_reruns_total")
+
+    def has_two_reruns(request):
+        blocker.run_query(f"BEGIN; {update_job(1)}")
+        initial_count = count_reruns()
+        future = start_thread(connection.exchange_messages, request)
+        deadline = time.monotonic() + 5
+        while count_reruns() < initial_count + 2 and time.monotonic() < deadline:
+            time.sleep(0.05)
+        blocker.run_query("ROLLBACK")
+        extract_rows(future.result())
+        return count_reruns() >= initial_count + 2
+
+    for request in [encode_query("; ".join(statements)),
+                    b"".join(map(encode_statement, statements)) + SYNC]:
+        # Timing decides whether the row is hot when the first run starts.
+        wait_until(lambda request=request: has_two_reruns(request), RERUN_TIMEOUT_SECONDS)
 
 
 def test_deferred_constraint_causes_no_error(cluster, connection):

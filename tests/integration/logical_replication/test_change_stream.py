@@ -283,7 +283,7 @@ def test_invalid_commands(database, session):
     start = "START_REPLICATION SLOT a LOGICAL 0/0"
     expected_sqlstates = {
         "CREATE_REPLICATION_SLOT a PHYSICAL": "0A000",
-        "CREATE_REPLICATION_SLOT a TEMPORARY LOGICAL pgoutput": "0A000",
+        "CREATE_REPLICATION_SLOT a LOGICAL pgoutput TWO_PHASE": "0A000",
         "CREATE_REPLICATION_SLOT a LOGICAL wal2json": "0A000",
         'CREATE_REPLICATION_SLOT "A" LOGICAL pgoutput': "42602",
         "CREATE_REPLICATION_SLOT a LOGICAL pgoutput (SNAPSHOT 'use')": "25001",
@@ -342,3 +342,15 @@ def test_many_streams_catch_up_within_budget(start_cluster):
     check_equal({future.result(200) for future in futures}, {200})
     print(monitor.peak_mib)
     check_promise(monitor.peak_mib["coordinator-1"] <= 256, str(monitor.peak_mib))
+
+
+def test_stream_does_not_bypass_row_security(database, session):
+    role = f"{database.database_name}_reader"
+    session.run_query(f"""CREATE ROLE {role} LOGIN REPLICATION PASSWORD 'secret';
+                          ALTER TABLE items ENABLE ROW LEVEL SECURITY""")
+    consumer = Consumer(database, user=role, password="secret")
+    consumer.create_slot()
+    consumer.start_stream()
+    session.run_query("INSERT INTO items VALUES (3, 30)")
+    with pytest.raises(psycopg2.errors.InsufficientPrivilege):
+        consumer.read_transaction()

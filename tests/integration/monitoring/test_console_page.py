@@ -172,3 +172,14 @@ def test_shows_a_failed_worker_and_an_unreachable_coordinator(shared_cluster, ad
     finally:
         shared_cluster.start_nodes()
     admin_page.wait_for_text("#login:not([hidden]) .error", "the coordinator has restarted")
+
+
+def test_archive_shows_its_state_and_error(shared_cluster, admin_page, tmp_path):
+    admin_page.wait_for_text("#archive", "No archive is running")
+    shared_cluster.run_tool("archive", "start", tmp_path / "archive")
+    admin_page.wait_for_text("#archive table", "running")
+    (tmp_path / "archive").rename(tmp_path / "unmounted")
+    admin_page.wait_for_text("#archive .alert", "is missing")
+    (tmp_path / "unmounted").rename(tmp_path / "archive")
+    admin_page.wait_for_text("#archive table", "running")
+    shared_cluster.run_tool("archive", "stop")

@@ -148,8 +148,8 @@ def test_overlapping_long_transactions_prevent_failback(start_cluster):
     )
 
 
-@known_bug
 @pytest.mark.exclusive
+@known_bug
 def test_row_lock_wait_prevents_failback(start_cluster):
     """REP-5: a primary returns while a transaction waits for a row lock of an idle one."""
     cluster = start_cluster(shards=1, workers=3, memory_mib=256)

@@ -149,14 +149,31 @@ def test_revoke_stops_prepared_insert_with_inlined_check(database):
     check_equal(get_sqlstate(writer, "EXECUTE add_item"), "42501")
 
 
-def test_domain_check_skips_execute_privilege(database):
+def test_domain_expressions_need_execute_privilege(database):
     database.create_role("domain_user")
     database.open_connection().execute(
-        define_function("is_valid(int) RETURNS bool", "RETURN $1 > 0;")
-        + "CREATE DOMAIN positive AS int CHECK (is_valid(VALUE));"
-        "REVOKE ALL ON FUNCTION is_valid FROM PUBLIC")
+        define_function("is_valid(int) RETURNS bool", "RETURN $1 > 0;") + """
+        CREATE DOMAIN positive AS int CHECK (is_valid(VALUE));
+        CREATE DOMAIN small AS positive CHECK (VALUE < 10);
+        CREATE DOMAIN code AS int DEFAULT is_valid(1)::int;
+        CREATE TABLE items (amount positive DEFAULT 1, code code); CREATE TABLE codes (code code);
+        CREATE TABLE amounts (amount int CHECK (amount::small > 0));
+        GRANT ALL ON items, codes, amounts TO domain_user;
+        REVOKE ALL ON FUNCTION is_valid FROM PUBLIC""")
     connection = database.open_role_connection("domain_user")
-    check_equal(get_sqlstate(connection, "SELECT 1::positive"), "42501")
+    for statement, expected in [
+        ("SELECT 1::positive", "42501"),
+        ("SELECT '{1}'::small[]", "42501"),
+        ("INSERT INTO items (amount, code) VALUES (1, 1)", "42501"),
+        ("INSERT INTO items (code) VALUES (1)", "42501"),
+        ("INSERT INTO codes DEFAULT VALUES", "42501"),
+        ("UPDATE items SET amount = 2", "42501"),
+        ("DO $$ DECLARE amount positive; BEGIN amount := 1; END $$", "42501"),
+        ("INSERT INTO codes VALUES (1)", "00000"),
+        ("UPDATE items SET code = amount", "00000"),
+        ("INSERT INTO amounts VALUES (1)", "42501"),
+    ]:
+        check_equal((statement, get_sqlstate(connection, statement)), (statement, expected))
 
 
 @pytest.mark.parametrize("trigger_timing", [None, "BEFORE", "AFTER"])
@@ -201,12 +218,13 @@ def test_update_with_returning_function_moves_each_row_once(database):
 @pytest.mark.parametrize(
     "statement",
     [
+        "INSERT INTO accounts VALUES (-1, 1), (-2, 1) RETURNING get_total(0)",
         "UPDATE accounts SET balance = 1 WHERE id < 3 RETURNING (SELECT get_total(id))",
         "WITH changed AS (UPDATE accounts SET balance = 1 WHERE id < 3 RETURNING id)"
         " SELECT get_total(id) FROM changed",
     ],
 )
-def test_returning_function_sees_later_rows_with_trigger(database, statement):
+def test_returning_function_sees_no_later_rows_with_trigger(database, statement):
     connection = database.open_connection()
     connection.execute(
         LEDGER + define_function("keep_row() RETURNS trigger", "RETURN NEW;")
@@ -216,7 +234,7 @@ def test_returning_function_sees_later_rows_with_trigger(database, statement):
     check_equal(sorted(connection.execute(statement).fetchall()), [(1,), (2,)])
 
 
-def test_returning_function_sees_later_inserted_rows(database):
+def test_returning_function_sees_no_later_inserted_rows(database):
     connection = database.open_connection()
     connection.execute(LEDGER + "CREATE FUNCTION get_total() RETURNS bigint"
                        " RETURN (SELECT sum(balance) FROM accounts)")
@@ -230,6 +248,17 @@ def test_cursor_keeps_role_of_its_opening(database):
     connection.execute(
         "BEGIN; DECLARE roles CURSOR FOR SELECT current_user FROM pg_class; SET ROLE fetcher")
     check_equal(fetch_value(connection, "FETCH roles"), "fetcher")
+
+
+def test_cursor_of_security_definer_has_role_of_caller(database):
+    database.create_role("caller")
+    database.open_connection().execute(LEDGER + """
+        CREATE FUNCTION open_roles() RETURNS refcursor SECURITY DEFINER LANGUAGE plpgsql AS $$
+        DECLARE roles CURSOR FOR SELECT current_user, balance FROM accounts;
+        BEGIN OPEN roles; UPDATE accounts SET balance = 1; RETURN roles; END $$""")
+    connection = database.open_role_connection("caller")
+    connection.execute("BEGIN; SELECT open_roles()")
+    check_equal(connection.execute("FETCH ALL roles").fetchall(), [("caller", 0)] * ACCOUNT_COUNT)
 
 
 @pytest.mark.parametrize(

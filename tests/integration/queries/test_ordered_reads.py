@@ -259,3 +259,18 @@ def test_last_cursor_page_has_all_remaining_rows(connections, order):
         BEGIN; SET LOCAL work_mem = '64kB';
         DECLARE page CURSOR FOR SELECT id, day FROM events ORDER BY {order}""")
     compare_query(connections, "FETCH ALL FROM page")
+
+
+def test_cursor_of_one_shard_starts_without_a_sort(connections):
+    """The filter fails for a row in the middle of the index."""
+    execute_on_both(connections, """
+        CREATE TABLE visits (id int PRIMARY KEY, day int);
+        CREATE INDEX ON visits (day);
+        INSERT INTO visits SELECT n, n * 7919 % 100000 FROM generate_series(1, 100000) AS n;
+        ANALYZE visits""")
+    for direction in ("ASC", "DESC"):
+        execute_on_both(connections, f"""
+            BEGIN; DECLARE page CURSOR FOR SELECT *, repeat('x', 100) FROM visits
+            WHERE 1 / (day - 50000) IS NOT NULL ORDER BY day {direction}""")
+        compare_query(connections, "FETCH 3 FROM page")
+        execute_on_both(connections, "ROLLBACK")

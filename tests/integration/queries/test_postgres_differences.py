@@ -317,7 +317,8 @@ def test_check_violation_ignores_row_lock(check_last_result, assignment, expecte
 def test_function_style_enum_cast_in_definition(database, open_postgres_connection):
     """SQL-2: as in a query, the unsupported cast is not reported as an undefined function."""
     statements = [
-        "CREATE TABLE orders (id int PRIMARY KEY, state order_state DEFAULT order_state('open'))"
+        "CREATE TABLE orders (id int PRIMARY KEY, state order_state)",
+        "CREATE INDEX ON orders (id) WHERE state = order_state('open')",
     ]
     assert run_statements(open_postgres_connection, statements) == []
     check_equal(run_statements(database.open_connection, statements), "0A000")
@@ -696,3 +697,26 @@ def test_list_literal_needs_type_of_aggregate(database, condition):
         CREATE VIEW matches AS SELECT {condition} AS is_found FROM amounts;
         TABLE matches"""
     check_equal(database.run_script(script, check=False), "t")
+
+
+@known_bug
+def test_set_returning_function_keeps_the_collation_of_its_body(check_last_result):
+    check_last_result(
+        """CREATE FUNCTION list_names() RETURNS TABLE (name text) LANGUAGE sql STABLE
+           AS $$ SELECT name COLLATE "en-x-icu" FROM (VALUES ('a'), ('B')) AS names (name) $$""",
+        "SELECT name FROM list_names() ORDER BY name",
+        expected=[("a",), ("B",)],
+    )
+
+
+@known_bug
+def test_old_snapshot_names_the_partition_that_had_the_row(check_last_result):
+    check_last_result(
+        "CREATE TABLE sales (month int) PARTITION BY LIST (month);"
+        " CREATE TABLE other_sales PARTITION OF sales DEFAULT; INSERT INTO sales VALUES (1)",
+        START_SNAPSHOT,
+        InOtherSession("DELETE FROM sales"),
+        InOtherSession("CREATE TABLE january PARTITION OF sales FOR VALUES IN (1)"),
+        "SELECT tableoid::regclass::text FROM sales",
+        expected=[("other_sales",)],
+    )

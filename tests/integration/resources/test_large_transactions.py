@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.programs import run_tessera
 from harness.session import retry_query
 from harness.statements import get_sqlstate
 
@@ -38,6 +39,39 @@ def test_savepoints_and_own_writes(server):
     assert update.result().rows == [(6,)]
     assert reader.run_query("SELECT id FROM orders WHERE user_id = 0") == [(2,)]
     assert reader.run_query(SUMMARY_QUERY) == [(ROW_COUNT, ID_SUM + ROW_COUNT - 2)]
+
+
+@pytest.mark.cluster_options(workers=3, shards=4, memory_mib=256, cache_mib=None)
+def test_uncommitted_insertions_stay_hidden_in_copies_and_after_crashes(cluster):
+    session = load_orders(cluster, """
+        SELECT create_distributed_table('orders', 'id'); CREATE INDEX ON orders (user_id)""")
+    session.run_query(f"""
+        BEGIN; INSERT INTO orders SELECT -n, n, repeat(md5(n::text), 4)
+        FROM generate_series(1, {ROW_COUNT}) n""")
+    workers = cluster.list_nodes("worker")
+    cluster.kill_nodes(*workers)
+    cluster.wipe_node(workers[0])
+    cluster.start_nodes()
+    assert cluster.wait_for_catch_up()
+    reader = cluster.open_session()
+    assert retry_query(reader, SUMMARY_QUERY, 30).rows == [(ROW_COUNT, ID_SUM)]
+    reader.run_query("INSERT INTO orders VALUES (-1, 0)")
+    assert reader.run_query("SELECT id FROM orders WHERE user_id <= 1 ORDER BY id") == [(-1,), (1,)]
+    run_tessera("check", env=cluster.get_environment())
+
+
+@pytest.mark.cluster_options(workers=3, shards=1, threads=1, memory_mib=256, cache_mib=None)
+def test_concurrent_insertions_of_wide_rows_spill(cluster):
+    """A batch of 1,024 such rows from each session exceeds the memory for transactions."""
+    sessions = cluster.open_sessions(6)
+    sessions[0].run_query("CREATE TABLE notes (id int PRIMARY KEY, body text)")
+    insertions = [
+        session.start_query(f"""
+            BEGIN; INSERT INTO notes SELECT n * 6 + {index}, repeat(md5(n::text), 120)
+            FROM generate_series(1, 2500) n; COMMIT""", delay_seconds=0)
+        for index, session in enumerate(sessions)]
+    assert [insertion.result().sqlstate for insertion in insertions] == [None] * 6
+    assert sessions[0].fetch_value("SELECT count(*) FROM notes") == 6 * 2500
 
 
 def test_update_moves_all_rows_between_shards(server):

@@ -203,8 +203,7 @@ def test_unsupported_restrictions_are_refused(admin, role):
     admin.execute(f"CREATE VIEW {role}_view WITH (security_barrier) AS TABLE {role}")
     admin.execute(f"GRANT SELECT ON {role}_view TO {role}")
     for statement in [
-        f"GRANT SELECT (id) ON {role} TO {role}", f"ALTER TABLE {role} ENABLE ROW LEVEL SECURITY",
-        f"ALTER ROLE {role} CONNECTION LIMIT 1", "REVOKE SELECT ON pg_class FROM PUBLIC",
+        "REVOKE SELECT ON pg_class FROM PUBLIC",
         "REVOKE EXECUTE ON FUNCTION pg_sleep FROM PUBLIC", "ALTER ROLE tessera NOLOGIN",
         f"SET ROLE {role}; TABLE {role}_view",
     ]:

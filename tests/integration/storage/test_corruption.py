@@ -33,13 +33,13 @@ def has_all_documents(cluster):
     return False
 
 
-def overwrite_bytes(cluster, name, pattern):
+def overwrite_bytes(cluster, name, pattern, get_offset=lambda file_size: 100):
     paths = list(Path(cluster.get_node(name)["data_dir"]).glob(pattern))
     assert paths
     for path in paths:
         # A compaction can have deleted the file.
         with suppress(FileNotFoundError), path.open("r+b") as file:
-            file.seek(100)
+            file.seek(get_offset(path.stat().st_size))
             file.write(b"\xff" * 16)
 
 
@@ -71,7 +71,8 @@ def test_corrupt_table_file_stops_the_worker_and_is_repaired(loaded_cluster):
     # Otherwise a running compaction or the block cache can hold an intact copy of the block.
     with loaded_cluster.open_connection() as connection:
         connection.execute("VACUUM FULL")
-    overwrite_bytes(loaded_cluster, "worker-1", "rocksdb/*.sst")
+    # The middle of shard 0, the first of 6. The scan does not read the first block from disk.
+    overwrite_bytes(loaded_cluster, "worker-1", "rocksdb/*.sst", lambda file_size: file_size // 12)
     wait_until(lambda: has_all_documents(loaded_cluster))
     assert "worker-1" not in loaded_cluster.get_pids()
     check_replica_is_complete(loaded_cluster, "worker-1")

@@ -161,6 +161,25 @@ def test_full_disks_refuse_writes_until_rows_are_deleted(request, create_small_c
     assert cluster.get_pids() == pids
 
 
+@pytest.mark.slow
+def test_insert_that_fills_the_disks_frees_them_again(request, create_small_cluster):
+    """The first rows are stored in the table while the transaction runs, and must be purged."""
+    if rerun_in_mount_namespace(request):
+        return
+    cluster = create_small_cluster(size_mib=400)
+    pids = cluster.get_pids()
+    with create_table(cluster) as connection:
+        assert try_insert(connection, 0)
+        with pytest.raises(psycopg.errors.DiskFull), connection.transaction():
+            for index in range(1, 1000):
+                connection.execute(INSERT_STATEMENT, [index] * 2)
+        assert count_rows(connection) == 100
+        wait_until(lambda: get_table_file_size(cluster) < 30 * MIB, timeout_seconds=180)
+        assert try_insert(connection, 1)
+        assert count_rows(connection) == 200
+    assert cluster.get_pids() == pids
+
+
 def test_slot_is_invalidated_before_the_disk_is_full(request, create_small_cluster):
     if rerun_in_mount_namespace(request):
         return

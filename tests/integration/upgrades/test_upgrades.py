@@ -8,6 +8,7 @@ from unittest.mock import patch
 
 import pytest
 
+from harness.backups import write_text_backup
 from harness.concurrency import wait_until
 from harness.programs import TESSERA_BINARY, run_program, run_psql
 from harness.promises import check_equal
@@ -151,23 +152,19 @@ def test_old_release_refuses_current_data(start_cluster):
     cluster = upgrade_archived_cluster(start_cluster, "jsonpath_index")
     cluster.run_command("stop")
     for node in cluster.get_nodes("worker"):
-        command = ["grep", "-rqaP", r"TLOG\x04\x00", cluster.directory / node["name"]]
+        command = ["grep", "-rqaP", r"TLOG\x05\x00", cluster.directory / node["name"]]
         check_equal(subprocess.run(command).returncode, 0)
 
 
-def test_refused_view_leaves_no_placeholder(start_cluster, tmp_path, monkeypatch):
+def test_refused_view_leaves_no_placeholder(start_cluster, tmp_path):
     """BAK-2: a view that only an earlier release accepts is omitted, with the views on it."""
-    wrapper_path = tmp_path / "pg_dump"
-    wrapper_path.write_text(
-        f'#!/bin/sh\n{shutil.which("pg_dump")} "$@" | sed "s/upper(/removed_function(/"\n')
-    wrapper_path.chmod(0o755)
-    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
     source, target = (start_cluster(workers=3, threads=1) for _ in range(2))
     source.run_script("""
         CREATE TABLE tickets (id int PRIMARY KEY, seat text);
         CREATE VIEW seats AS SELECT id, upper(seat) FROM tickets GROUP BY id;
         CREATE VIEW seat_ids AS SELECT id FROM seats;""")
-    source.run_tool("backup", tmp_path / "backup")
+    script = run_program("pg_dump", "--schema-only", environment=source.get_tool_environment())
+    write_text_backup(tmp_path / "backup", script.stdout.replace("upper(", "removed_function("), {})
     assert target.run_tool("restore", tmp_path / "backup", check=False).returncode == 1
     query = "SELECT count(*) FROM pg_views WHERE schemaname = 'public'"
     check_equal(target.open_connection().execute(query).fetchone(), (0,))

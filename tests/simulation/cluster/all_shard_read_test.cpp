@@ -65,6 +65,15 @@ TEST_F(AllShardRead, LookupVisitsOnlyTheShardWithTheKey) {
   EXPECT_EQ(count_visited_shards(make_lookup(1), "1"), "1");
 }
 
+// The cursor of each shard finds other keys between these, so no read is empty.
+TEST_F(AllShardRead, LookupOfManyKeysVisitsOnlyTheirShards) {
+  ASSERT_EQ(run_writer("UPDATE accounts SET balance = id"), "");
+  ASSERT_EQ(run_writer("CREATE INDEX ON accounts ((balance * 2))"), "");
+  const std::string query =
+      "SELECT count(*) FROM accounts WHERE balance * 2 IN (-1, 1, 3, 5, 7, 9, 11, 2, 4, 1001)";
+  EXPECT_LE(std::stoi(count_visited_shards(query, "2")), 2);
+}
+
 TEST_F(AllShardRead, FirstRowsComeFromFewShards) {
   ASSERT_EQ(run_writer("UPDATE accounts SET balance = id"), "");
   const std::string query =
@@ -116,6 +125,19 @@ TEST_F(AllShardRead, FindsAnAcknowledgedCommitThatIsStillPrepared) {
   });
   ASSERT_EQ(run_writer("COMMIT"), "");
   EXPECT_EQ(run_reader(make_lookup(1)), "2");
+}
+
+TEST_F(AllShardRead, ListedKeysHaveOwnWritesAndPreparedCommits) {
+  const std::string query = "SELECT sum(balance) FROM accounts WHERE id BETWEEN 0 AND 63";
+  ASSERT_EQ(run_reader(query), "0");
+  ASSERT_EQ(run_writer("BEGIN;" + make_deposit(home_) + make_deposit(remote_)), "");
+  EXPECT_EQ(run_writer(query), "2");
+  cluster_.tap.add_listener([this](const TappedFrame& frame) {
+    if (frame.is_request<proto::FinishRequest>() && &frame.target == remote_.primary)
+      cluster_.tap.stall_frame(500ms);
+  });
+  ASSERT_EQ(run_writer("COMMIT"), "");
+  EXPECT_EQ(run_reader(query), "2");
 }
 
 // The commit timestamp comes from the home shard's clock, and the read's range has no row there.
@@ -237,6 +259,31 @@ TEST_F(AllShardRead, SerializableLookupConflictsWithAWriteToAShardWithoutTheKey)
   ASSERT_EQ(run_reader(make_deposit(remote_)), "");
   ASSERT_EQ(run_writer(make_deposit(home_) + "COMMIT"), "");
   EXPECT_EQ(run_reader("COMMIT"), "error 40001");
+}
+
+TEST_F(AllShardRead, SerializablePageConflictsWithANewFirstRow) {
+  ASSERT_EQ(run_writer("UPDATE accounts SET balance = id"), "");
+  const std::string begin = "BEGIN ISOLATION LEVEL SERIALIZABLE;";
+  int new_id = 1000;
+  for (const auto& [direction, sign] : {std::pair("ASC", -1), std::pair("DESC", 1)}) {
+    const std::string page =
+        fmt::format("SELECT id FROM accounts ORDER BY balance {} LIMIT 1", direction);
+    for (int count = 0; count < 8; ++count, ++new_id) {
+      ASSERT_EQ(run_reader(begin + page), run_writer(begin + page));
+      ASSERT_EQ(run_reader(fmt::format("UPDATE accounts SET note = '{}' WHERE id = 30", new_id)),
+                "");
+      ASSERT_EQ(run_writer(fmt::format("INSERT INTO accounts (id, balance) VALUES ({}, {}); COMMIT",
+                                       new_id, sign * new_id)),
+                "");
+      EXPECT_EQ(run_reader("COMMIT"), "error 40001");
+    }
+  }
+}
+
+TEST_F(AllShardRead, SerializableLookupVisitsOnlyTheShardWithTheKey) {
+  ASSERT_EQ(run_writer(make_deposit(home_)), "");
+  ASSERT_EQ(run_reader("SET default_transaction_isolation = serializable"), "");
+  EXPECT_EQ(count_visited_shards(make_lookup(1), "1"), "1");
 }
 
 TEST_F(AllShardRead, WriteLocksOnlyTheShardsWithAMatch) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
 
 #include "changes/change_messages.pb.h"
 #include "changes/slot_lag_clock.h"
@@ -121,6 +122,29 @@ TEST_F(ChangeStream, LargeTransactionArrivesWholeAfterItsMerge) {
   subscriber_.check_rows = [this] { EXPECT_EQ(subscriber_.rows.size(), 3000); };
   run_statement("INSERT INTO accounts SELECT generate_series(64, 2999), 0");
   expect_equal_copy();
+}
+
+TEST_F(ChangeStream, BacklogOfSeveralBatchesIsReadInSpansThatNoLoopExceeds) {
+  const std::string note(1500, 'x');
+  subscriber_.is_paused = true;
+  for (int count = 0; count < 3000; ++count) {
+    run_statement(fmt::format("UPDATE accounts SET balance = {}, note = '{}' WHERE id = {}", count,
+                              note, count % 2 == 0 ? first_.id : count % 64));
+  }
+  std::set<std::pair<Timestamp, Timestamp>> ranges;
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    if (const auto request = frame.parse_request<proto::ChangeBatchRequest>())
+      ranges.emplace(request->first_timestamp(), request->last_timestamp());
+  });
+  expect_equal_copy();
+  EXPECT_EQ(subscriber_.transaction_count, 3000);
+  ASSERT_GE(ranges.size(), 4);
+  // Only the first two batches, which precede the estimate of a span, can end early.
+  const auto overlaps_next = [](const auto& left, const auto& right) {
+    return left.second >= right.first;
+  };
+  EXPECT_EQ(std::adjacent_find(std::next(ranges.begin(), 2), ranges.end(), overlaps_next),
+            ranges.end());
 }
 
 TEST_F(ChangeStream, PausedConsumerGetsTheChangesOfADroppedRelationAfterARestart) {

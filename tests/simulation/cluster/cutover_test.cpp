@@ -18,10 +18,13 @@ namespace {
 using Account = ScenarioCluster::Account;
 using testing::IsEmpty;
 
+// No transaction can migrate, so a cutover has to wait for its end.
+constexpr SpillOptions kNoMigration{.migration_memory_size = 0};
+
 class CutoverCluster : public ScenarioCluster {
  public:
-  explicit CutoverCluster(uint64_t seed = 1, uint32_t loop_count = 1)
-      : ScenarioCluster({.worker_count = 4, .loop_count = loop_count}, seed),
+  explicit CutoverCluster(uint64_t seed = 1, uint32_t loop_count = 1, SpillOptions spill = {})
+      : ScenarioCluster({.worker_count = 4, .loop_count = loop_count, .spill = spill}, seed),
         administrator_(open_client(*this, 1)) {}
 
   SimulatedProcess& find_worker_without_replica(ShardId shard_id) {
@@ -356,6 +359,7 @@ TEST(Cutover, LengthensTheDrainForSlowTransactions) {
   EXPECT_EQ(*move, "");
 }
 
+// The idle transaction is too large to migrate.
 TEST(Cutover, WaitsForAnOpenTransactionWithoutPausingOthersAndFinallyAbortsIt) {
   for (const bool is_committed : {true, false}) {
     CutoverCluster cluster;
@@ -364,6 +368,10 @@ TEST(Cutover, WaitsForAnOpenTransactionWithoutPausingOthersAndFinallyAbortsIt) {
         cluster.accounts.begin() + 1, cluster.accounts.end(), account.shard_id, &Account::shard_id);
     SqlClient& client = open_client(cluster);
     ASSERT_EQ(cluster.run_query(client, "BEGIN;" + make_deposit(account)), "");
+    ASSERT_EQ(cluster.run_query(
+                  client, fmt::format("UPDATE accounts SET note = repeat('x', {}) WHERE id = {}",
+                                      2 << 20, account.id)),
+              "");
     cluster.simulator.run_for(1s);
     ClientGroup clients(cluster);
     clients.start_client([&] { return make_deposit(neighbor); }, [](const TextRows&) {}, 50ms);
@@ -381,10 +389,79 @@ TEST(Cutover, WaitsForAnOpenTransactionWithoutPausingOthersAndFinallyAbortsIt) {
   }
 }
 
+TEST(Cutover, MigratesAnIdleTransactionWithoutPausingOthers) {
+  CutoverCluster cluster;
+  const Account& account = cluster.accounts[0];
+  const Account& neighbor = *std::ranges::find(cluster.accounts.begin() + 1, cluster.accounts.end(),
+                                               account.shard_id, &Account::shard_id);
+  SqlClient& client = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(client, "BEGIN;" + make_deposit(account)), "");
+  ClientGroup clients(cluster);
+  clients.start_client([&] { return make_deposit(neighbor); }, [](const TextRows&) {}, 50ms);
+  const auto move = cluster.start_move(account.shard_id);
+  cluster.simulator.run_for(10s);
+  EXPECT_EQ(*move, "");
+  EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
+  clients.stop_clients();
+  EXPECT_THAT(clients.errors, IsEmpty());
+  EXPECT_LT(clients.longest_latency, 600ms);
+  EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "1");
+}
+
+TEST(Cutover, ReplicaCountChangesCauseNoClientError) {
+  CutoverCluster cluster;
+  ClientGroup clients(cluster);
+  int commit_count = 0;
+  clients.start_client([&] { return make_deposit(cluster.accounts[commit_count % 64]); },
+                       [&](const TextRows&) { ++commit_count; }, 2ms);
+  SqlClient& client = open_client(cluster);
+  for (const int count : {4, 1, 3}) {
+    ASSERT_EQ(cluster.run_query(client, fmt::format("SELECT tessera_set_replica_count({})", count)),
+              "");
+    EXPECT_EQ(
+        cluster.run_query(client,
+                          "SELECT string_agg(DISTINCT cardinality(replica_workers::text[])::text, "
+                          "' ') FROM tessera_shards"),
+        std::to_string(count));
+  }
+  EXPECT_EQ(cluster.run_query(client, "SELECT tessera_set_replica_count(5)"), "error 55000");
+  clients.stop_clients();
+  EXPECT_THAT(clients.errors, IsEmpty());
+  cluster.accounts[0].primary->crash_process();
+  EXPECT_EQ(cluster.run_with_retries("SELECT sum(balance) FROM accounts"),
+            std::to_string(commit_count));
+}
+
+TEST(Cutover, MovesAShardBetweenTheStatementsOfALargeBatch) {
+  CutoverCluster cluster;
+  const Account& account = cluster.accounts[0];
+  SqlClient& client = open_client(cluster);
+  ASSERT_EQ(cluster.run_query(
+                client,
+                fmt::format("BEGIN; UPDATE accounts SET note = repeat('x', 2000000) WHERE id = {}",
+                            account.id)),
+            "");
+  ASSERT_EQ(cluster.run_query(client, "SAVEPOINT batch"), "");
+  const auto move = cluster.start_move(account.shard_id);
+  int statement_count = 0;
+  for (; !move->has_value(); ++statement_count) {
+    ASSERT_LT(cluster.simulator.get_elapsed_time(), 25s);
+    ASSERT_EQ(cluster.run_query(client, fmt::format("INSERT INTO accounts VALUES ({}, 1, '')",
+                                                    1000 + statement_count)),
+              "");
+    cluster.simulator.run_for(5ms);
+  }
+  EXPECT_EQ(*move, "");
+  EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
+  EXPECT_EQ(cluster.run_query(client, "SELECT sum(balance + length(note)) FROM accounts"),
+            std::to_string(statement_count + 2000000));
+}
+
 // The cluster has more shards than return to a worker at a time.
 class Failback : public testing::Test, public ScenarioCluster {
  protected:
-  Failback() : ScenarioCluster({.shard_count = 256}) {
+  explicit Failback(SpillOptions spill = kNoMigration)
+      : ScenarioCluster({.shard_count = 256, .spill = spill}) {
     for (const Account& account : accounts) {
       if (account.primary == &worker) worker_accounts.emplace(account.shard_id, &account);
     }
@@ -399,7 +476,6 @@ class Failback : public testing::Test, public ScenarioCluster {
     simulator.run_for(2s);
   }
 
-  // A transaction with an escrow increment cannot migrate, so the failback must wait for its end.
   static std::string make_increment(const Account& account) {
     return fmt::format("UPDATE counters SET total = total + 1 WHERE id = {};", account.id);
   }
@@ -440,7 +516,12 @@ TEST_F(Failback, NeitherAbortsALongTransactionNorDelaysOtherShards) {
   EXPECT_EQ(count_primaries(), initial_primary_count);
 }
 
-TEST_F(Failback, MigratesALongTransactionOnManyShards) {
+class MigratingFailback : public Failback {
+ protected:
+  MigratingFailback() : Failback(SpillOptions()) {}
+};
+
+TEST_F(MigratingFailback, MigratesALongTransactionOnManyShards) {
   SqlClient& client = open_client(*this);
   ASSERT_GT(worker_accounts.size(), 16);
   ASSERT_EQ(run_query(client, "BEGIN"), "");
@@ -486,7 +567,7 @@ TEST_F(Failback, SucceedsBetweenConsecutiveLongTransactions) {
   verify_consecutive_transactions(/*uses_escrow=*/true);
 }
 
-TEST_F(Failback, SucceedsBetweenConsecutiveLongTransactionsWithoutEscrow) {
+TEST_F(MigratingFailback, SucceedsBetweenConsecutiveLongTransactionsWithoutEscrow) {
   verify_consecutive_transactions(/*uses_escrow=*/false);
 }
 
@@ -540,7 +621,7 @@ void verify_long_drains(CutoverCluster& cluster, const std::function<void()>& st
 
 // The commit needs the lock's shard, whose drain waits for the release after that commit.
 TEST(Cutover, DrainAdmitsTheCommitOfASessionThatHoldsALock) {
-  CutoverCluster cluster;
+  CutoverCluster cluster(/*seed=*/1, /*loop_count=*/1, kNoMigration);
   SqlClient& client = open_client(cluster);
   verify_long_drains(
       cluster, [&] { EXPECT_EQ(cluster.run_query(client, "SELECT pg_advisory_lock(72)"), ""); },
@@ -552,7 +633,7 @@ TEST(Cutover, DrainAdmitsTheCommitOfASessionThatHoldsALock) {
 
 // Each drain waits for a transaction that needs the other shard next.
 TEST(Cutover, DrainsOfTwoShardsDoNotWaitForEachOther) {
-  CutoverCluster cluster;
+  CutoverCluster cluster(/*seed=*/1, /*loop_count=*/1, kNoMigration);
   const std::array accounts{cluster.accounts[0], cluster.find_remote_account(cluster.accounts[0])};
   const std::array clients{&open_client(cluster), &open_client(cluster)};
   const auto make_lock_query = [](const Account& account) {

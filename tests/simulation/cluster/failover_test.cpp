@@ -17,8 +17,9 @@ constexpr size_t kClientCount = 4;
 // Each coordinator has clients that keep updating two accounts per transaction.
 class LoadedCluster : public ScenarioCluster {
  public:
-  explicit LoadedCluster(uint64_t seed = 1, Duration think_time = 30ms)
-      : ScenarioCluster({.worker_count = 4}, seed), think_time_(think_time) {
+  explicit LoadedCluster(uint64_t seed = 1, Duration think_time = 30ms,
+                         const ClusterShape& cluster_shape = {.worker_count = 4})
+      : ScenarioCluster(cluster_shape, seed), think_time_(think_time) {
     for (size_t index = 0; index < kClientCount; ++index) {
       SqlClient& client = open_client(*this, index % coordinators.size());
       client.get_loop().spawn_task(repeat_transaction(client, 2 * index));
@@ -33,6 +34,13 @@ class LoadedCluster : public ScenarioCluster {
       max_latency_ = std::max(max_latency_, simulator.get_elapsed_time() - start_time);
     }
     return std::exchange(max_latency_, 0ms);
+  }
+  // measure_max_latency then ignores the clients of coordinator 0.
+  void crash_first_coordinator(const CrashOptions& options) {
+    std::erase_if(start_times_, [this](const auto& entry) {
+      return &entry.first->get_loop() == &coordinators[0].process.get_loop(0);
+    });
+    coordinators[0].process.crash_process(options);
   }
   std::string count_primaries() {
     return run_with_retries(fmt::format(
@@ -159,6 +167,54 @@ TEST(Failover, FollowsTheLossOfAWorkerAndAControllerWithinTwoSeconds) {
       EXPECT_LT(latency / 1ms, is_silent ? 1800 : 300);
     }
   }
+}
+
+// The lost coordinator holds a row lock that a client of the other one needs.
+TEST(Failover, FollowsTheLossOfAZoneWithinTwoSeconds) {
+  for (const bool is_silent : {false, true}) {
+    for (const size_t controller_index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("is_silent={}, controller {}", is_silent, controller_index));
+      LoadedCluster cluster(1, 30ms, {.worker_count = 7, .shard_count = 16, .zone_count = 3});
+      const Account& account =
+          *std::ranges::find(cluster.accounts, &cluster.workers[1].process, &Account::primary);
+      cluster.simulator.run_for(1s);
+      ASSERT_EQ(cluster.run_query(open_client(cluster, 0), "BEGIN;" + make_deposit(account)), "");
+      const CrashOptions options{.is_silent = is_silent};
+      cluster.controllers[controller_index]->crash_process(options);
+      cluster.crash_first_coordinator(options);
+      for (const size_t index : {0, 3, 6}) cluster.workers[index].process.crash_process(options);
+      const Duration start_time = cluster.simulator.get_elapsed_time();
+      EXPECT_EQ(cluster.run_with_retries(make_deposit(account)), "");
+      const Duration lock_wait = cluster.simulator.get_elapsed_time() - start_time;
+      const Duration latency = std::max(lock_wait, cluster.measure_max_latency(3s));
+      fmt::print("the slowest transaction took {} ms\n", latency / 1ms);
+      EXPECT_LT(latency / 1ms, is_silent ? 2000 : 600);
+    }
+  }
+}
+
+TEST(Failover, KeepsTheWorkersOfAZoneThatOnlyTheControllersHaveLost) {
+  LoadedCluster cluster(1, 30ms, {.worker_count = 6, .zone_count = 3});
+  for (SimulatedProcess* controller : cluster.controllers) {
+    for (const size_t index : {2, 5})
+      cluster.simulator.partition_processes(*controller, cluster.workers[index].process);
+  }
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(cluster.find_max_epoch(), "1");
+}
+
+TEST(Failover, KeepsTheIdleTransactionOfAZoneThatOnlyTheControllersHaveLost) {
+  ScenarioCluster cluster({.zone_count = 3});
+  const Account& account =
+      *std::ranges::find(cluster.accounts, &cluster.workers[1].process, &Account::primary);
+  SqlClient& client = open_client(cluster, 0);
+  ASSERT_EQ(cluster.run_query(client, "BEGIN;" + make_deposit(account)), "");
+  for (SimulatedProcess* controller : cluster.controllers) {
+    cluster.simulator.partition_processes(*controller, cluster.coordinators[0].process);
+    cluster.simulator.partition_processes(*controller, cluster.workers[0].process);
+  }
+  cluster.simulator.run_for(8s);
+  EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
 }
 
 TEST(Failover, FollowsAPartialPartitionWithinASecond) {

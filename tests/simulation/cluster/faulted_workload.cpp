@@ -62,7 +62,7 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, FaultedWorklo
 
 std::vector<std::string> run_seed(uint64_t seed, const WorkloadFactory& create_workload,
                                   const std::string& progress_path, bool spills,
-                                  PathCounts& totals) {
+                                  bool changes_replica_count, PathCounts& totals) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   std::mt19937_64 random(seed);
@@ -80,7 +80,7 @@ std::vector<std::string> run_seed(uint64_t seed, const WorkloadFactory& create_w
   MessageTap tap(simulator);
   const TrafficMonitor monitor(tap);
   FaultInjector faults(cluster, tap);
-  MoveWorkload moves(cluster, tap);
+  MoveWorkload moves(cluster, tap, changes_replica_count);
 
   std::vector<std::string> violations;
   try {
@@ -160,7 +160,9 @@ void expect_no_violations(const WorkloadFactory& create_workload, uint64_t defau
     const uint64_t seed = seeds[index];
     fmt::print(stderr, "seed {}\n", seed);
     const bool spills = always_spills || (seed > default_seed_count && seed % 3 == 0);
-    const auto violations = run_seed(seed, create_workload, progress_path, spills, totals);
+    const bool changes_replica_count = seed > default_seed_count && seed % 8 == 2;
+    const auto violations =
+        run_seed(seed, create_workload, progress_path, spills, changes_replica_count, totals);
     EXPECT_TRUE(violations.empty())
         << fmt::format("{}\nreplay with TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1",
                        fmt::join(violations, "\n"), seed);

@@ -64,7 +64,8 @@ using WorkloadFactory =
 // `progress_path` must be counted again after the faults. With the default seeds, each of
 // `required_paths` must have been taken. TESSERA_FIRST_SEED and TESSERA_SEED_COUNT select the
 // seeds. SPDLOG_LEVEL=info shows the events. Even small transactions spill if `always_spills` is
-// set, and in every third seed beyond the default ones.
+// set, and in every third seed beyond the default ones. Every eighth of those changes the replica
+// count.
 void expect_no_violations(const WorkloadFactory& create_workload, uint64_t default_seed_count,
                           const std::string& progress_path,
                           std::initializer_list<const char*> required_paths,

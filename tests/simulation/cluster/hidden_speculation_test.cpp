@@ -219,6 +219,39 @@ TEST_F(HiddenSpeculation, CancellationBetweenTwoRunsEndsTheCall) {
   EXPECT_EQ(count_sales(), "0");
 }
 
+TEST_F(HiddenSpeculation, RerunsDoNotPostponeAShortTimeout) {
+  create_routines(blocked_step_);
+  warm_up("CALL sell(false)");
+  EXPECT_EQ(cluster_.run_query(client_, "SET lock_timeout = '1s'"), "");
+  const Reply reply = start_blocked_sale("CALL sell(true)");
+  cluster_.simulator.run_for(1600ms);
+  EXPECT_EQ(*reply, "error 55P03");
+  EXPECT_EQ(client_.get_rerun_count(), 1);
+}
+
+TEST_F(HiddenSpeculation, CancelDirectlyAfterTheWindowTimeoutEndsTheCall) {
+  create_routines(blocked_step_);
+  warm_up("CALL sell(false)");
+  const Reply reply = start_blocked_sale("CALL sell(true)");
+  // After the pause, this timer and that of the window expire in one iteration of the event loop.
+  EventLoop& loop = client_.get_loop();
+  loop.start_timer(loop.get_time() + 500ms, [this] { client_.cancel_statement(); });
+  cluster_.coordinators[0].process.pause_process();
+  cluster_.simulator.run_for(600ms);
+  cluster_.coordinators[0].process.resume_process();
+  cluster_.simulator.run_for(1s);
+  EXPECT_EQ(*reply, "error 57014");
+}
+
+TEST_F(HiddenSpeculation, FirstCallOfACoordinatorSharesTheLock) {
+  create_routines(blocked_step_);
+  warm_up("CALL sell(false)");
+  const Reply reply = start_blocked_sale("CALL sell(true)");
+  SqlClient& remote_client = open_client(cluster_, /*coordinator_index=*/1);
+  EXPECT_EQ(cluster_.run_query(remote_client, "CALL sell(false)"), "");
+  EXPECT_EQ(client_.get_rerun_count(), 0);
+}
+
 TEST_F(HiddenSpeculation, CommittedPartOfARoutineDoesNotRunAgain) {
   create_routines(fmt::format("COMMIT; {} PERFORM count(*) FROM bookings", kSale));
   warm_up("CALL sell(false)");

@@ -1,4 +1,4 @@
-// Open transactions that move with their shard in a failback. TESSERA_FIRST_SEED and
+// Open transactions that move with their shard in a cutover. TESSERA_FIRST_SEED and
 // TESSERA_SEED_COUNT select the seeds of the random tests.
 
 #include <gmock/gmock.h>
@@ -16,6 +16,8 @@ namespace {
 
 using testing::IsEmpty;
 
+constexpr SpillOptions kSpillingOptions{.shard_memory_size = 1, .batch_row_count = 2};
+
 // Adds 1 to `row_count` accounts. It writes each row before it locks the next one.
 std::string make_upsert(int first_id, int row_count) {
   return fmt::format(
@@ -27,8 +29,8 @@ std::string make_upsert(int first_id, int row_count) {
 // Starts with `worker` down.
 class FailbackCluster : public ScenarioCluster {
  public:
-  explicit FailbackCluster(uint32_t shard_count = 1, uint64_t seed = 1)
-      : ScenarioCluster({.shard_count = shard_count}, seed) {
+  explicit FailbackCluster(uint32_t shard_count = 1, uint64_t seed = 1, SpillOptions spill = {})
+      : ScenarioCluster({.shard_count = shard_count, .spill = spill}, seed) {
     worker.crash_process();
     simulator.run_for(2s);
     tap.add_listener([this](const TappedFrame& frame) {
@@ -181,6 +183,63 @@ TEST_F(Migration, DoesNotRepeatALaterStatementThatHasWritten) {
   EXPECT_EQ(run_query(other_client, "COMMIT; SELECT sum(balance) FROM accounts"), "6");
 }
 
+TEST_F(Migration, KeepsEscrowIncrementsAndTheirBounds) {
+  ASSERT_EQ(
+      run_query(client,
+                R"(CREATE TABLE stock (id int PRIMARY KEY, count int NOT NULL CHECK (count >= 0));
+      ALTER TABLE stock ALTER count SET (escrow = true); INSERT INTO stock VALUES (1, 10))"),
+      "");
+  const auto make_sale = [](int count) {
+    return fmt::format("UPDATE stock SET count = count - {} WHERE id = 1;", count);
+  };
+  ASSERT_EQ(run_query(client, "BEGIN;" + make_sale(1) + "SAVEPOINT second;" + make_sale(4)), "");
+  ASSERT_EQ(run_query(other_client, "BEGIN;" + make_sale(3)), "");
+  fail_back();
+  EXPECT_EQ(run_query(client, "SELECT count FROM stock"), "5");
+  const Reply sale = start_query(open_client(*this), make_sale(5));
+  simulator.run_for(1s);
+  EXPECT_EQ(*sale, std::nullopt);
+  EXPECT_EQ(run_query(client, "ROLLBACK TO second"), "");
+  EXPECT_EQ(wait_for_reply(sale), "");
+  for (SqlClient* seller : {&client, &other_client}) EXPECT_EQ(run_query(*seller, "COMMIT"), "");
+  EXPECT_EQ(run_query(client, "SELECT count FROM stock"), "1");
+}
+
+class SpillMigration : public testing::Test, public FailbackCluster {
+ protected:
+  SpillMigration() : FailbackCluster(/*shard_count=*/1, /*seed=*/1, kSpillingOptions) {}
+
+  SqlClient& client = open_client(*this);
+  SqlClient& other_client = open_client(*this, 1);
+};
+
+TEST_F(SpillMigration, KeepsWritesLocksAndUndoneLevels) {
+  const std::string update = "UPDATE accounts SET balance = balance + 1 WHERE id ";
+  ASSERT_EQ(run_query(client, "BEGIN;" + update + "< 10; SAVEPOINT a;" + update +
+                                  "< 40; ROLLBACK TO a;" + update + "< 20"),
+            "");
+  const Reply reply = start_query(other_client, update + "= 5");
+  fail_back();
+  EXPECT_EQ(*reply, std::nullopt);
+  EXPECT_EQ(run_query(client, "SELECT sum(balance) FROM accounts"), "30");
+  EXPECT_EQ(run_query(client, "ROLLBACK TO a;" + update + "= 6; COMMIT"), "");
+  EXPECT_EQ(wait_for_reply(reply), "");
+  EXPECT_EQ(run_query(other_client, "SELECT sum(balance) FROM accounts"), "12");
+}
+
+// The old primary drops the spill after it has logged the transaction.
+TEST_F(SpillMigration, RestoresNoTransactionThatHasLostItsSpill) {
+  ASSERT_EQ(run_query(client, "BEGIN; UPDATE accounts SET balance = 1"), "");
+  run_until_drained();
+  for (SimulatedProcess* controller : controllers) controller->pause_process();
+  simulator.reset_connections(coordinators[0].process);
+  simulator.run_for(50ms);
+  for (SimulatedProcess* controller : controllers) controller->resume_process();
+  simulator.run_for(2s);
+  EXPECT_EQ(run_query(client, "COMMIT"), "error 40001");
+  EXPECT_EQ(run_with_retries("SELECT sum(balance) FROM accounts"), "0");
+}
+
 TEST_F(Migration, CommitAndRollbackDuringTheCutoverReachTheNewPrimary) {
   ASSERT_EQ(run_query(client, "BEGIN;" + make_deposit(accounts[0])), "");
   ASSERT_EQ(run_query(other_client, "BEGIN;" + make_deposit(accounts[1])), "");
@@ -298,7 +357,8 @@ void verify_long_writers(uint64_t seed, bool has_fault) {
   SCOPED_TRACE(fmt::format("seed {}", seed));
   std::deque<LongWriter> writers;
   bool is_stopped = false;
-  FailbackCluster cluster(/*shard_count=*/seed % 3 == 0 ? 1 : 8, seed);
+  FailbackCluster cluster(/*shard_count=*/seed % 3 == 0 ? 1 : 8, seed,
+                          seed % 4 == 3 ? kSpillingOptions : SpillOptions());
   for (int index = 0; index < 16; ++index) {
     LongWriter& writer = writers.emplace_back(open_client(cluster, index % 2), 4 * index);
     writer.client.get_loop().spawn_task(writer.run_transactions(cluster.simulator, is_stopped));

@@ -115,6 +115,10 @@ void MoveWorkload::schedule_statement(Duration max_interval) {
         {"tessera_cancel_all_moves", ""},    {"tessera_rebalance", ""},
         {"tessera_drain_worker", worker},    {"tessera_activate_worker", worker},
         {"tessera_activate_worker", worker}, {"tessera_remove_node", worker}};
+    if (changes_replica_count_) {
+      calls.resize(14, {"tessera_set_replica_count",
+                        std::to_string(cluster_.shape.replica_count + draw_below(3))});
+    }
     calls.resize(20, {"tessera_move_shard", shard + ", " + worker});
     const auto& [function, arguments] = calls[draw_below(calls.size())];
     node.process.get_loop(0).spawn_task(run_statement(node, function, arguments));
@@ -158,8 +162,15 @@ std::vector<std::string> MoveWorkload::check_final_state() {
     try {
       run_query(cluster_, client,
                 "SELECT tessera_activate_worker(name) FROM tessera_nodes WHERE is_draining");
+      if (changes_replica_count_) {
+        run_query(
+            cluster_, client,
+            fmt::format("SELECT tessera_set_replica_count({})", cluster_.shape.replica_count));
+      }
     } catch (const SqlError& error) {
-      if (error.sqlstate != SqlState::kUndefinedObject) throw;
+      if (error.sqlstate != SqlState::kUndefinedObject &&
+          !(changes_replica_count_ && error.sqlstate == SqlState::kObjectNotInPrerequisiteState))
+        throw;
       is_idle = false;
     }
   }

@@ -33,8 +33,8 @@ class PlacementChecker {
 // Clients that move shards, cancel moves, rebalance, and drain, activate and remove workers.
 class MoveWorkload {
  public:
-  MoveWorkload(SimulatedCluster& cluster, MessageTap& tap)
-      : cluster_(cluster), checker_(cluster, tap) {}
+  MoveWorkload(SimulatedCluster& cluster, MessageTap& tap, bool changes_replica_count = false)
+      : cluster_(cluster), checker_(cluster, tap), changes_replica_count_(changes_replica_count) {}
 
   void start_clients();
   // Clients end after their current statement.
@@ -54,6 +54,8 @@ class MoveWorkload {
 
   SimulatedCluster& cluster_;
   PlacementChecker checker_;
+  // It stays at or above that of the ClusterShape, on which the injected faults rely.
+  const bool changes_replica_count_;
   bool is_stopping_ = false;
   int running_client_count_ = 0;
   PathCounts outcome_counts_;

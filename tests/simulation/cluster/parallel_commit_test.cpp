@@ -23,7 +23,10 @@ constexpr Duration kSettleDuration = 100ms;
 // A transaction of the first coordinator that has deposited to `home` and `participant`.
 class ParallelCommit : public testing::Test {
  protected:
-  explicit ParallelCommit(bool has_default_options = false) {
+  explicit ParallelCommit(bool has_default_options = false)
+      : cluster({.worker_count = has_default_options ? 4U : 3U}),
+        participant(has_default_options ? find_unreplicated_account()
+                                        : cluster.find_remote_account(home)) {
     if (has_default_options) {
       EXPECT_EQ(cluster.run_query(writer, "ALTER TABLE accounts RESET (speculative_increments)"),
                 "");
@@ -60,6 +63,13 @@ class ParallelCommit : public testing::Test {
   std::string read_balance(const Account& account) {
     return cluster.run_with_retries(make_balance_query(account));
   }
+  // Its primary can send receipts to that of `home` while it cannot reach its followers.
+  [[nodiscard]] const Account& find_unreplicated_account() const {
+    return *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
+      return account.primary != home.primary &&
+             std::ranges::count(account.followers, home.primary) == 0;
+    });
+  }
   [[nodiscard]] const Account& find_third_account() const {
     return *std::ranges::find_if(cluster.accounts, [&](const Account& account) {
       return account.primary != home.primary && account.primary != participant.primary;
@@ -69,7 +79,7 @@ class ParallelCommit : public testing::Test {
   ScenarioCluster cluster;
   SimulatedProcess& coordinator = cluster.coordinators[0].process;
   const Account& home = cluster.accounts[0];
-  const Account& participant = cluster.find_remote_account(home);
+  const Account& participant;
   SqlClient& writer = open_client(cluster);
   SqlClient& successor = open_client(cluster, 1);
   std::string id;
@@ -116,6 +126,28 @@ TEST_F(ParallelCommit, HomeShardLearnsTheCommitFromAParticipantThatHasAppliedIt)
   EXPECT_EQ(read_balance(home), "1");
 }
 
+// `successor` has all of its votes, but they are conditional on a commit with a missing vote.
+TEST_F(ParallelCommit, ConditionalVoteReleasesNoDefaultRowLock) {
+  SqlClient& waiter = open_client(cluster, 1);
+  ASSERT_EQ(cluster.run_query(waiter, "CREATE TABLE counters (id int PRIMARY KEY, value int)"), "");
+  cluster.run_query(waiter, "SELECT create_distributed_table('counters', 'id')");
+  const std::string counter_id = std::to_string(find_third_account().id);
+  ASSERT_EQ(cluster.run_query(waiter, "INSERT INTO counters VALUES (" + counter_id + ", 0)"), "");
+  const std::string increment =
+      "BEGIN; UPDATE counters SET value = value + 1 WHERE id = " + counter_id;
+  ASSERT_EQ(cluster.run_query(successor, increment), "");
+  const Reply update = start_and_settle(waiter, increment);
+  start_commit();
+  ASSERT_EQ(*start_and_settle(successor, make_deposit(home)), "");
+  const Reply successor_commit = start_and_settle(successor, "COMMIT");
+  EXPECT_EQ(*update, std::nullopt);
+  finish_commit(/*is_committed=*/false);
+  EXPECT_EQ(cluster.wait_for_reply(successor_commit), "error 40001");
+  EXPECT_EQ(cluster.wait_for_reply(update), "");
+  EXPECT_EQ(cluster.run_query(waiter, "COMMIT"), "");
+  EXPECT_EQ(cluster.run_with_retries("SELECT value FROM counters"), "1");
+}
+
 class DefaultRowLock : public ParallelCommit {
  protected:
   DefaultRowLock() : ParallelCommit(/*has_default_options=*/true) {}
@@ -146,17 +178,16 @@ TEST_F(DefaultRowLock, IsNotGrantedWithAMissingReceipt) {
 // The successor has its lock, and no vote of the predecessor is durable.
 class ReleaseAfterReceipts : public DefaultRowLock {
  protected:
-  void release_lock() {
-    // Only a contended lock asks for receipts.
+  // With `locks_contended_row`, a response of the predecessor asks for the receipts.
+  void release_lock(bool locks_contended_row = true) {
     const Reply update = start_and_settle(successor, "BEGIN;" + make_deposit(home));
-    ASSERT_EQ(cluster.run_query(writer, make_deposit(home)), "");
+    if (locks_contended_row) ASSERT_EQ(cluster.run_query(writer, make_deposit(home)), "");
     for (const Account* account : {&home, &participant}) {
       for (SimulatedProcess* follower : account->followers)
         cluster.simulator.block_link(*account->primary, *follower);
     }
     // The participant's clock stays below the commit timestamp.
-    cluster.intercept_request<proto::ReleaseRequest>(
-        [this] { cluster.simulator.block_link(coordinator, *participant.primary); });
+    cluster.simulator.block_link(*home.primary, *participant.primary);
     commit = ScenarioCluster::start_query(writer, "COMMIT");
     ASSERT_TRUE(cluster.simulator.run_until([&] { return update->has_value(); }, kSettleDuration));
     ASSERT_EQ(*update, "");
@@ -190,6 +221,14 @@ class ReleaseAfterReceipts : public DefaultRowLock {
   SqlClient& observer = open_client(cluster, 1);
 };
 
+TEST_F(ReleaseAfterReceipts, FirstWaiterAsksForThemAndGetsThemDirectly) {
+  cluster.simulator.block_link(*participant.primary, coordinator);
+  release_lock(/*locks_contended_row=*/false);
+  finish_commit(/*is_committed=*/true);
+  EXPECT_EQ(cluster.run_query(successor, "COMMIT"), "");
+  EXPECT_EQ(read_balance(home), "2");
+}
+
 TEST_F(ReleaseAfterReceipts, SnapshotRoundHasThePredecessor) {
   check_visibility(make_sum_query(), /*allows_clock_snapshots=*/false);
 }
@@ -218,6 +257,54 @@ TEST_F(ReleaseAfterReceipts, PredecessorIsNotInProgress) {
   const std::string query = fmt::format("SELECT pg_xact_status('{}')", id);
   EXPECT_EQ(cluster.run_query(observer, query), "in progress");
   EXPECT_EQ(observe_release(query), "committed");
+}
+
+// A snapshot round that omits the home shard delays the participant's acknowledgements.
+TEST_F(ReleaseAfterReceipts, SuccessorWaitsForTheDelayOfEachReceipt) {
+  const Reply update = start_and_settle(successor, "BEGIN;" + make_deposit(home));
+  find_third_account().primary->set_delays({.network = 4ms});
+  cluster.run_query(observer, "SET tessera.clock_snapshots = false");
+  for (int index = 0; index < 30; ++index)
+    ASSERT_EQ(*start_and_settle(observer, make_sum_query()), "0");
+  // The receipt without a delay arrives last.
+  cluster.simulator.block_link(coordinator, *home.primary);
+  for (SimulatedProcess* follower : participant.followers)
+    cluster.simulator.block_link(*participant.primary, *follower);
+  const Reply sum = ScenarioCluster::start_query(observer, make_sum_query());
+  cluster.simulator.run_for(2ms);
+  commit = ScenarioCluster::start_query(writer, "COMMIT");
+  cluster.simulator.run_for(2ms);
+  cluster.simulator.unblock_link(coordinator, *home.primary);
+  cluster.simulator.run_for(5ms);
+  EXPECT_EQ(*update, std::nullopt);
+  cluster.simulator.run_for(30ms);
+  EXPECT_EQ(*update, "");
+  EXPECT_EQ(*commit, std::nullopt);
+  finish_commit(/*is_committed=*/true);
+  EXPECT_EQ(cluster.wait_for_reply(sum), "0");
+  EXPECT_EQ(cluster.run_query(successor, "COMMIT"), "");
+}
+
+// Otherwise the successor's receipts would name a timestamp below that of its commit.
+TEST_F(ReleaseAfterReceipts, SuccessorVotesAboveThePredecessorsCommit) {
+  const auto timestamps = std::make_shared<std::map<const SimulatedProcess*, Timestamp>>();
+  cluster.tap.add_listener([timestamps](const TappedFrame& frame) {
+    if (const auto receipt = frame.parse_request<proto::Receipt>())
+      (*timestamps)[&frame.source] = receipt->max_vote_timestamp();
+  });
+  cluster.intercept_request<proto::PrepareRequest>(
+      [this] { participant.primary->shift_wall_clock(500ms); });
+  release_lock();
+  const Timestamp predecessor_timestamp = timestamps->at(participant.primary);
+  timestamps->clear();
+  const Account& third = find_third_account();
+  cluster.simulator.unblock_link(*home.primary, *third.primary);
+  ASSERT_EQ(cluster.run_query(successor, make_deposit(third)), "");
+  const Reply successor_commit = ScenarioCluster::start_query(successor, "COMMIT");
+  cluster.simulator.run_for(30ms);
+  EXPECT_GT((*timestamps)[home.primary], predecessor_timestamp + 1);
+  finish_commit(/*is_committed=*/true);
+  EXPECT_EQ(cluster.wait_for_reply(successor_commit), "");
 }
 
 TEST_F(ReleaseAfterReceipts, LostVoteAbortsTheSuccessor) {

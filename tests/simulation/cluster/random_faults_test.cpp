@@ -13,6 +13,7 @@
 #include "simulation/cluster/move_workload.h"
 #include "simulation/cluster/recovery_check.h"
 #include "simulation/environment.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -20,11 +21,17 @@ namespace {
 // Short enough that decisions expire while participants are down.
 constexpr Duration kShortRetention = 200ms;
 constexpr uint64_t kDefaultSeedCount = 100;
+constexpr uint64_t kDefaultTableSeedCount = 16;
+constexpr char kResetOptions[] =
+    "ALTER TABLE lists RESET (speculative_increments);"
+    "ALTER TABLE counters RESET (speculative_increments);"
+    "ALTER TABLE tokens RESET (speculative_increments)";
 
 struct RunResult {
   std::vector<std::string> violations;
   uint64_t trace_hash = 0;
   PathCounts path_counts;
+  size_t receipt_count = 0;
   // From the end of the last fault to the end of the check of all verdicts.
   Duration recovery_time{};
 };
@@ -90,7 +97,14 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, AppendWorkloa
                             get_remaining_time());
 }
 
-RunResult run_seed(uint64_t seed, bool has_moves = false, bool allows_clock_snapshots = false) {
+struct RunOptions {
+  bool has_moves = false;
+  bool allows_clock_snapshots = false;
+  bool has_default_tables = false;
+};
+
+RunResult run_seed(uint64_t seed, RunOptions options = {}) {
+  const auto [has_moves, allows_clock_snapshots, has_default_tables] = options;
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   RunResult result;
@@ -114,6 +128,12 @@ RunResult run_seed(uint64_t seed, bool has_moves = false, bool allows_clock_snap
   try {
     SqlClient& setup_client = open_client(cluster);
     simulator.run_task(setup_client.get_loop(), workload.create_tables(setup_client));
+    if (has_default_tables) {
+      simulator.run_task(setup_client.get_loop(), setup_client.execute_with_retries(kResetOptions));
+      tap.add_listener([&](const TappedFrame& frame) {
+        if (frame.is_request<proto::Receipt>()) ++result.receipt_count;
+      });
+    }
     workload.start_clients(static_cast<int>(2 + random() % 3));
     if (has_moves) moves.start_clients();
     // Garbage collection starts after 12 s.
@@ -145,7 +165,7 @@ void run_seeds(bool has_moves, std::initializer_list<const char*> expected_paths
   Duration max_recovery_time{};
   for (const uint64_t seed : seeds) {
     fmt::print(stderr, "seed {}\n", seed);
-    const RunResult result = run_seed(seed, has_moves);
+    const RunResult result = run_seed(seed, {.has_moves = has_moves});
     EXPECT_THAT(result.violations, testing::IsEmpty())
         << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
     if (testing::Test::HasFailure() && GTEST_FLAG_GET(fail_fast)) return;
@@ -181,18 +201,31 @@ TEST(RandomFaults, KeepEveryPromiseWithClockSnapshots) {
   for (const uint64_t seed : list_seeds(/*default_count=*/16)) {
     fmt::print(stderr, "seed {}\n", seed);
     const RunResult result =
-        run_seed(seed, /*has_moves=*/seed % 2 == 0, /*allows_clock_snapshots=*/true);
+        run_seed(seed, {.has_moves = seed % 2 == 0, .allows_clock_snapshots = true});
     ASSERT_THAT(result.violations, testing::IsEmpty())
         << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
   }
   EXPECT_GT(clock_snapshots.Value(), initial_count);
 }
 
+TEST(RandomFaults, KeepEveryPromiseWithReceipts) {
+  size_t receipt_count = 0;
+  for (const uint64_t seed : list_seeds(kDefaultTableSeedCount)) {
+    const RunResult result =
+        run_seed(seed, {.has_moves = seed % 2 == 0, .has_default_tables = true});
+    EXPECT_THAT(result.violations, testing::IsEmpty())
+        << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
+    receipt_count += result.receipt_count;
+  }
+  EXPECT_GT(receipt_count, 0);
+}
+
 TEST(RandomFaults, RepeatExactlyFromTheSeed) {
   const uint64_t first_hash = run_seed(1).trace_hash;
   EXPECT_NE(run_seed(2).trace_hash, first_hash);
   EXPECT_EQ(run_seed(1).trace_hash, first_hash);
-  EXPECT_EQ(run_seed(1, true).trace_hash, run_seed(1, true).trace_hash);
+  EXPECT_EQ(run_seed(1, {.has_moves = true}).trace_hash,
+            run_seed(1, {.has_moves = true}).trace_hash);
 }
 
 }  // namespace

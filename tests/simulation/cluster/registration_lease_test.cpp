@@ -66,7 +66,7 @@ class RegistrationLease : public LostMember {
   }
   Task<proto::NodeHeartbeatResponse> send_heartbeat(proto::ClusterNodeRecord node) {
     proto::NodeHeartbeatRequest request;
-    request.set_protocol_version(kHeartbeatProtocolVersion);
+    write_version_range({}, *request.mutable_node());
     *request.mutable_node() = std::move(node);
     for (const char* address : {"controller0:1", "controller1:1"}) {
       RpcPeer& peer = operator_server.get_node(0).get_peer(address, 0);

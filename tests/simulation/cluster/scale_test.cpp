@@ -59,7 +59,12 @@ class ScaleScenario {
     run_transfers();
     report_traffic("transfers", 1);
     // Coordinators close their unused connections after a minute.
-    simulator_.run_for(65s);
+    simulator_.run_for(1s);
+    const uint64_t sync_count = count_syncs();
+    simulator_.run_for(4s);
+    // Only the timestamp ceilings rise, once per second.
+    EXPECT_LE(count_syncs() - sync_count, 5 * cluster_.workers.size());
+    simulator_.run_for(60s);
     traffic_.clear();
     simulator_.run_for(5s);
     const TrafficSummary cost = report_traffic("idle, per second", 5);
@@ -81,6 +86,12 @@ class ScaleScenario {
  private:
   TextRows run_statement(const std::string& text) {
     return simulator_.run_task(client_.get_loop(), client_.execute_with_retries(text));
+  }
+
+  uint64_t count_syncs() {
+    uint64_t sync_count = 0;
+    for (auto& worker : cluster_.workers) sync_count += worker.process.get_disk().get_sync_count();
+    return sync_count;
   }
 
   void run_transfers() {

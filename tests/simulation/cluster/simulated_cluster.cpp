@@ -105,7 +105,8 @@ void SimulatedCluster::add_worker(const std::optional<std::string>& node_name) {
 
 void SimulatedCluster::add_coordinator() {
   const std::string name = fmt::format("coordinator{}", coordinators.size());
-  const CoordinatorOptions options{.node = make_node_options(name)};
+  CoordinatorOptions options{.node = make_node_options(name)};
+  options.node.zone = std::to_string(coordinators.size() % shape.zone_count);
   CoordinatorNode& node = coordinators.emplace_back(add_process(name, shape.loop_count));
   node.process.start_role([this, &node, options](SimulatedProcess& process) {
     auto role = std::make_shared<Coordinator>(process, options);

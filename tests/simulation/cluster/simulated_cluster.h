@@ -27,7 +27,7 @@ struct ClusterShape {
   uint32_t shard_count = 8;
   uint32_t replica_count = 3;
   uint32_t loop_count = 1;
-  // Worker i is in zone i % zone_count.
+  // Worker i and coordinator i are in zone i % zone_count.
   uint32_t zone_count = 1;
   Duration decision_retention = 24h;
   size_t retained_entry_bytes = size_t{512} << 20;

@@ -177,6 +177,122 @@ TEST_F(Spills, SpilledLockRecordsOtherLockers) {
   cluster_.run_query(reader, "ROLLBACK");
 }
 
+class PendingRows : public Spills {
+ protected:
+  static std::string make_insertion(int first_id, int last_id) {
+    return fmt::format("INSERT INTO accounts SELECT id, 1, '' FROM generate_series({}, {}) id;",
+                       first_id, last_id);
+  }
+  // The workers then no longer know the writers of the pending versions.
+  void pass_horizon() { cluster_.simulator.run_for(200s); }
+  void restart_workers() {
+    for (auto& worker : cluster_.workers) worker.process.crash_process({.is_power_loss = true});
+    cluster_.heal_cluster();
+  }
+  void SetUp() override {
+    cluster_.simulator.run_for(1s);
+    initial_counts_ = cluster_.monitor.get_path_counts();
+  }
+  void TearDown() override {
+    EXPECT_GT(count_path("pending version"), initial_counts_["pending version"]);
+    Spills::TearDown();
+  }
+
+  PathCounts initial_counts_;
+};
+
+TEST_F(PendingRows, AppearAtTheCommitTimestampWithoutAMerge) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_insertion(100, 199)), "");
+  EXPECT_EQ(run_owner(kSumQuery), "100");
+  // This also fills the row cache.
+  ASSERT_EQ(run_other(std::string("BEGIN ISOLATION LEVEL REPEATABLE READ;") + kSumQuery), "0");
+  ASSERT_EQ(run_owner("COMMIT"), "");
+  EXPECT_EQ(run_owner(kSumQuery), "100");
+  cluster_.simulator.run_for(1s);
+  EXPECT_EQ(run_other(kSumQuery), "0");
+  ASSERT_EQ(run_other("COMMIT"), "");
+  pass_horizon();
+  restart_workers();
+  EXPECT_EQ(cluster_.run_with_retries(kSumQuery), "100");
+  EXPECT_EQ(count_path("merged spill"), initial_counts_["merged spill"]);
+}
+
+TEST_F(PendingRows, IncludeTheirIndexEntries) {
+  ASSERT_EQ(run_owner("CREATE INDEX ON accounts (balance)"), "");
+  ASSERT_EQ(run_owner("BEGIN;" + make_insertion(200, 299) + "ROLLBACK"), "");
+  cluster_.simulator.run_for(1s);
+  const uint64_t merge_count = count_path("merged spill");
+  ASSERT_EQ(run_owner(make_insertion(100, 199)), "");
+  pass_horizon();
+  EXPECT_EQ(run_other("SELECT count(*) FROM accounts WHERE balance = 1"), "100");
+  EXPECT_EQ(count_path("merged spill"), merge_count);
+}
+
+TEST_F(PendingRows, LockTheirKeys) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_insertion(100, 199)), "");
+  EXPECT_EQ(run_owner("SAVEPOINT s;" + make_insertion(150, 150)), "error 23505");
+  ASSERT_EQ(run_owner("ROLLBACK TO s"), "");
+  const auto reply = start_blocked_query(make_insertion(120, 120));
+  ASSERT_EQ(run_owner("COMMIT"), "");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "error 23505");
+}
+
+TEST_F(PendingRows, StayHiddenAfterARollback) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_insertion(100, 199) + "ROLLBACK"), "");
+  EXPECT_EQ(run_other(kSumQuery), "0");
+  pass_horizon();
+  EXPECT_GT(count_path("purged version"), 0);
+  restart_workers();
+  EXPECT_EQ(cluster_.run_with_retries(kSumQuery), "0");
+}
+
+TEST_F(PendingRows, StayHiddenAfterARollbackToASavepoint) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_insertion(100, 149) + "SAVEPOINT s;" +
+                      make_insertion(150, 199) + "ROLLBACK TO s"),
+            "");
+  set_stores_overloaded(true);
+  ASSERT_EQ(run_owner("COMMIT"), "");
+  EXPECT_EQ(run_other(kSumQuery), "50");
+  set_stores_overloaded(false);
+  pass_horizon();
+  restart_workers();
+  EXPECT_EQ(cluster_.run_with_retries(kSumQuery), "50");
+}
+
+TEST_F(PendingRows, StayHiddenThroughRestartsAndMoves) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_insertion(100, 199)), "");
+  cluster_.simulator.run_for(1s);
+  set_stores_overloaded(true);
+  ASSERT_EQ(run_owner("ROLLBACK"), "");
+  restart_workers();
+  EXPECT_EQ(cluster_.run_with_retries(kSumQuery), "0");
+  set_stores_overloaded(false);
+  for (auto& worker : cluster_.workers) {
+    cluster_.run_with_retries(fmt::format("SELECT tessera_move_shard({}, '{}')", home_.shard_id,
+                                          worker.process.get_name()));
+    EXPECT_EQ(cluster_.run_with_retries(kSumQuery), "0");
+  }
+}
+
+TEST_F(PendingRows, YieldToLaterWritesOfTheirTransaction) {
+  ASSERT_EQ(run_owner("BEGIN;" + make_insertion(100, 199) +
+                      "DELETE FROM accounts WHERE id >= 190;"
+                      "UPDATE accounts SET balance = 2 WHERE id >= 180; COMMIT"),
+            "");
+  EXPECT_EQ(run_other(kSumQuery), "100");
+  pass_horizon();
+  EXPECT_EQ(run_other("SELECT count(*) FROM accounts WHERE balance > 0"), "90");
+}
+
+TEST_F(PendingRows, FailNoValidationOfTheirOwnTransaction) {
+  ASSERT_EQ(run_owner("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM accounts WHERE id = 100;" +
+                      make_insertion(100, 199)),
+            "");
+  // The validation reads only the shards that have changed.
+  ASSERT_EQ(run_other("UPDATE accounts SET note = 'a'"), "");
+  EXPECT_EQ(run_owner("COMMIT"), "");
+}
+
 // The victim's undo wakes the other transaction, whose wait must still count as the same one.
 TEST_F(Spills, DeadlockThatOutlastsAnUndoIsReported) {
   ASSERT_EQ(run_owner("BEGIN;" + make_deposit(home_)), "");

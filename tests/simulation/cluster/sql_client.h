@@ -42,6 +42,12 @@ class SqlClient final : private SessionClient {
   // Returns the result of each completed statement of the last query or pipeline.
   [[nodiscard]] const std::vector<StatementResult>& get_results() const { return results_; }
   [[nodiscard]] int get_rerun_count() const { return rerun_count_; }
+  // Starts the wait for the next request, during which notifications arrive.
+  void enter_idle_state() { session_->enter_idle_state(); }
+  [[nodiscard]] const std::vector<std::string>& get_notification_payloads() const {
+    return notification_payloads_;
+  }
+  [[nodiscard]] bool is_terminated() const { return is_terminated_; }
   // Disconnects. The next query opens a new session.
   void close_session();
   void cancel_statement() { session_->cancel_statement(); }
@@ -85,7 +91,11 @@ class SqlClient final : private SessionClient {
   void send_copy_out_response(WireFormat /*format*/, size_t /*column_count*/) override {}
   void send_copy_data(std::string_view /*data*/) override {}
   void send_copy_done() override {}
-  void terminate_connection(const SqlError& /*error*/) override {}
+  void send_notification(int32_t /*process_id*/, std::string_view /*channel*/,
+                         std::string_view payload) override {
+    notification_payloads_.emplace_back(payload);
+  }
+  void terminate_connection(const SqlError& /*error*/) override { is_terminated_ = true; }
 
   SimulatedCluster::CoordinatorNode& node_;
   size_t loop_index_;
@@ -97,6 +107,8 @@ class SqlClient final : private SessionClient {
   TimePoint output_resume_time_ = TimePoint::min();
   bool is_cycle_buffered_ = false;
   int rerun_count_ = 0;
+  std::vector<std::string> notification_payloads_;
+  bool is_terminated_ = false;
   const SqlError* interruption_ = nullptr;
   std::unique_ptr<Session> session_;
 };

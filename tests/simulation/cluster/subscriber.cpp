@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
-#include "coordinator/logical/replication_command.h"
+#include "coordinator/logical/lsn.h"
 #include "pgwire/message_reader.h"
 #include "pgwire/null_client.h"
 #include "types/byte_order.h"

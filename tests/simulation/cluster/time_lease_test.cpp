@@ -347,6 +347,18 @@ TEST_F(TimeLeases, SnapshotsUseRoundsUntilAChangedRateIsStable) {
   wait_for_time_leases();
 }
 
+TEST_F(TimeLeases, RareSnapshotsUseTheLeasesOfAnotherCoordinator) {
+  int clock_snapshot_count = 0;
+  for (int second = 0; second < 15; ++second) {
+    for (int count = 0; count < 10; ++count) {
+      ASSERT_EQ(cluster_.run_query(observer_, "SELECT count(*) FROM accounts"), "64");
+      simulator_.run_for(100ms);
+    }
+    clock_snapshot_count += take_snapshot() ? 1 : 0;
+  }
+  EXPECT_GE(clock_snapshot_count, 9);
+}
+
 TEST_F(TimeLeases, IdleClusterSendsNoTimeRequests) {
   wait_for_time_leases();
   simulator_.run_for(7s);
@@ -377,6 +389,20 @@ TEST_P(TimeLeaseFailover, NoCommitWaitsForTheCeilingOfTheOldPrimary) {
   }
   EXPECT_EQ(read_balance(account), "1");
   wait_for_time_leases();
+}
+
+TEST_P(TimeLeaseFailover, SnapshotsNeedNoRoundsBesideASlowWorker) {
+  const Account& account = GetParam() ? find_account(server_index_) : first_;
+  wait_for_time_leases();
+  account.primary->set_delays({.network = 60ms});
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_EQ(cluster_.run_with_retries(make_deposit(second_)), "");
+    simulator_.run_for(30ms);
+  }
+  wait_for_time_leases();
+  ASSERT_EQ(run_in_new_session(make_deposit(account)), "");
+  EXPECT_TRUE(take_snapshot());
+  EXPECT_EQ(read_balance(account), "1");
 }
 
 INSTANTIATE_TEST_SUITE_P(OfTimeServer, TimeLeaseFailover, testing::Bool());

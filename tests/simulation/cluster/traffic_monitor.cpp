@@ -51,9 +51,11 @@ void TrafficMonitor::inspect_entry(ShardId shard_id, const LogEntryView& log_ent
       break;
     case proto::ShardEntry::SPILL:
       ++path_counts_["spill"];
+      if (!entry.spill().pending_rows().empty()) ++path_counts_["pending version"];
       break;
     case proto::ShardEntry::MERGE_SPILL:
       ++path_counts_["merged spill"];
+      if (!entry.spill().purged_versions().empty()) ++path_counts_["purged version"];
       break;
     case proto::ShardEntry::PREPARE:
       if (!entry.vote().predecessor_ids().empty()) ++path_counts_["conditional vote"];

@@ -182,7 +182,7 @@ TEST_F(ControllerTest, MovesNoPrimaryWhenItLosesAllWorkersAtSlightlyDifferentTim
 
 TEST_F(ControllerTest, IgnoresADelayedRegistrationOfADeadProcess) {
   proto::NodeHeartbeatRequest registration;
-  registration.set_protocol_version(kHeartbeatProtocolVersion);
+  write_version_range({}, *registration.mutable_node());
   registration.set_replaced_incarnation(worker_.client->get_view(0).get_local_incarnation());
   registration.mutable_node()->set_id(worker_.get_id());
   registration.mutable_node()->set_name(worker_.name);
@@ -308,7 +308,7 @@ TEST_F(ControllerTest, ExitsOnAnUnknownMetadataFormat) {
   SimulatedProcess& leader = *cluster_.controllers[cluster_.find_leader()];
   leader.restart_process();
   simulator_.run_for(1s);
-  EXPECT_THAT(leader.get_termination_reason(), HasSubstr("format version is 99; expected 3"));
+  EXPECT_THAT(leader.get_termination_reason(), HasSubstr("format version is 99; expected 4"));
 }
 
 TEST_F(ControllerTest, AddsALateWorkerWithoutShards) {

@@ -79,7 +79,9 @@ ControllerTestCluster::ControllerTestCluster(uint64_t seed, BootstrapOptions boo
     controllers.back()->start_role([this, index, options](SimulatedProcess& process) {
       stores[index] = &process.own_object(
           std::make_unique<SimulatedMetadataStore>(metadata, process.get_loop(0)));
-      return std::make_unique<Controller>(process, *stores[index], options);
+      ControllerOptions current_options = options;
+      current_options.supported_versions = supported_versions;
+      return std::make_unique<Controller>(process, *stores[index], current_options);
     });
   }
   coordinator = &add_node("coordinator-1", NodeRole::kCoordinator);
@@ -107,7 +109,8 @@ void ControllerTestCluster::start_node(TestNode& node, const std::string& host) 
   const NodeOptions options{.name = node.name,
                             .zone = node.zone,
                             .listen_address = host + ":1",
-                            .controller_addresses = controller_addresses_};
+                            .controller_addresses = controller_addresses_,
+                            .supported_versions = supported_versions};
   RpcServer& server =
       process.own_object(create_rpc_server(process, options.listen_address, options.cluster_name));
   node.client = &process.own_object(create_cluster_client(process, server, node.role, options));
@@ -171,6 +174,11 @@ std::shared_ptr<ControllerTestCluster::RequestOutcome> ControllerTestCluster::st
   request.set_kind(kind);
   request.set_node_name(node_name);
   request.set_shard_id(shard_id);
+  return start_request(request);
+}
+
+std::shared_ptr<ControllerTestCluster::RequestOutcome> ControllerTestCluster::start_request(
+    const proto::AdminRequest& request) {
   auto outcome = std::make_shared<RequestOutcome>();
   RpcNode& node = observer_->get_node(0);
   node.get_loop().spawn_task(store_outcome(

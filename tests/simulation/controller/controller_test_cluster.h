@@ -65,6 +65,7 @@ class ControllerTestCluster {
   std::shared_ptr<RequestOutcome> start_request(proto::AdminRequest::Kind kind,
                                                 const std::string& node_name = "",
                                                 ShardId shard_id = 0);
+  std::shared_ptr<RequestOutcome> start_request(const proto::AdminRequest& request);
   // Returns the error, which is empty after success.
   std::string wait_for_outcome(const std::shared_ptr<RequestOutcome>& outcome);
   // Lets the next maps contradict the earlier ones, as they may if all who knew those are down.
@@ -72,6 +73,8 @@ class ControllerTestCluster {
 
   // If false, no shard's replicas may change.
   bool allows_moves = false;
+  // Of the processes that start from now on.
+  VersionRange supported_versions;
   SimulatedMetadataService metadata;
   std::deque<TestNode> nodes;
   Simulator simulator;

@@ -192,6 +192,33 @@ TEST_F(MoveTest, AdoptsThePlacementOfAWorkerThatReportsAfterTheRecovery) {
   EXPECT_EQ(spare_->client->get_view(0).get_map().shards[1].replicas, replicas);
 }
 
+TEST(ReplicaCount, RestoredMetadataResumesNoReplacedRequest) {
+  ControllerTestCluster cluster(1);
+  cluster.allows_moves = true;
+  ASSERT_TRUE(cluster.wait_until_ready());
+  const auto set_replica_count = [&](int replica_count) {
+    AdminRequest request;
+    request.set_kind(AdminRequest::SET_REPLICA_COUNT);
+    request.set_replica_count(replica_count);
+    return cluster.start_request(request);
+  };
+  cluster.workers[0]->is_lagging = true;
+  cluster.simulator.run_for(1s);
+  const auto reduction = set_replica_count(1);
+  cluster.simulator.run_for(5s);
+  const MetadataRecords backup = cluster.metadata.get_records();
+  const auto increase = set_replica_count(3);
+  EXPECT_THAT(cluster.wait_for_outcome(reduction), HasSubstr("a later request"));
+  cluster.workers[0]->is_lagging = false;
+  ASSERT_EQ(cluster.wait_for_outcome(increase), "");
+  cluster.simulator.run_for(1s);
+
+  for (SimulatedProcess* controller : cluster.controllers) controller->restart_process();
+  cluster.metadata.restore_records(backup);
+  cluster.simulator.run_for(30s);
+  for (const ShardPlacement& shard : cluster.get_map().shards) ASSERT_EQ(shard.replicas.size(), 3);
+}
+
 TEST_F(MoveTest, RejectsWorkersWhoseClusterWasCreatedAgain) {
   for (const TestNode& node : cluster_.nodes) node.process->crash_process();
   cluster_.metadata.restore_records({});

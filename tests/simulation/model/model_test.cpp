@@ -95,8 +95,9 @@ TEST(Model, LargeTransactions) {
 
 TEST(Model, Spills) {
   run_seeds([](WorkloadOptions& /*options*/) {}, /*default_seed_count=*/12,
-            {"spill", "merged spill", "SERIALIZABLE", "recovery at a savepoint", "error 23505",
-             "error 40P01", "restored and committed", "shard copy"},
+            {"spill", "merged spill", "pending version", "purged version", "SERIALIZABLE",
+             "recovery at a savepoint", "error 23505", "error 40P01", "restored and committed",
+             "shard copy"},
             /*always_spills=*/true);
 }
 

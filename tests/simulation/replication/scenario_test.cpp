@@ -236,6 +236,22 @@ TEST(Replication, CatchesUpFromRetainedLogElseByCopy) {
   }
 }
 
+// The missed entries are six times the memory for them, and smaller than the shard.
+TEST(Replication, CatchesUpFromAFileBeyondTheRetainedLog) {
+  ReplicationCluster cluster({.shard_count = 1, .replication = {.retained_entry_bytes = 1 << 20}});
+  cluster.restart_worker(1, /*loop_count=*/1);
+  ASSERT_TRUE(cluster.commit_entries(30, 100'000));
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  cluster.get_process(3).crash_process();
+  for (int count = 0; count < 300; ++count) {
+    cluster.submit_entry(0, 20'000);
+    cluster.get_simulator().run_for(10ms);
+  }
+  cluster.restart_worker(3);
+  ASSERT_TRUE(cluster.wait_for_convergence());
+  EXPECT_EQ(cluster.find_machine(3, 0)->get_copy_count(), 0);
+}
+
 TEST(Replication, AppointedPrimaryCopiesTheShardIfItIsBehind) {
   ReplicationCluster cluster({.shard_count = 1});
   ASSERT_TRUE(cluster.commit_entries(30, 100'000));
@@ -245,14 +261,15 @@ TEST(Replication, AppointedPrimaryCopiesTheShardIfItIsBehind) {
   EXPECT_EQ(cluster.find_machine(1, 0)->get_copy_count(), 1);
 }
 
-void expect_no_copy_of_other_shards(Duration log_delay) {
-  // Shard 0 is on nodes 1, 2 and 3, and shard 3 on nodes 4, 1 and 2.
+// Shard 0 is on nodes 1, 2 and 3, and shard 3 on nodes 4, 1 and 2.
+void check_copies_after_dead_replica(bool has_space_for_log_spill, Duration log_delay) {
   ReplicationCluster cluster({.worker_count = 4, .replication = {.retained_entry_bytes = 1 << 20}});
   cluster.restart_worker(1, /*loop_count=*/1);
   cluster.appoint_primary(3, 1);
   cluster.publish_map();
   ASSERT_TRUE(cluster.wait_for_convergence());
   const size_t copy_count = cluster.find_machine(3, 0)->get_copy_count();
+  if (!has_space_for_log_spill) cluster.get_process(1).get_disk().set_free_byte_count(512 << 20);
   cluster.get_process(4).crash_process();
   cluster.get_process(3).set_delays({.log = log_delay});
   for (int count = 0; count < 2000; ++count) {
@@ -263,12 +280,16 @@ void expect_no_copy_of_other_shards(Duration log_delay) {
   cluster.restart_worker(4);
   ASSERT_TRUE(cluster.wait_for_convergence());
   EXPECT_EQ(cluster.find_machine(3, 0)->get_copy_count(), copy_count);
-  EXPECT_EQ(cluster.find_machine(4, 3)->get_copy_count(), 1);
+  EXPECT_EQ(cluster.find_machine(4, 3)->get_copy_count(), has_space_for_log_spill ? 0 : 1);
 }
 
 TEST(Replication, DeadReplicaCausesNoCopyOfOtherShards) {
-  expect_no_copy_of_other_shards(20ms);
-  expect_no_copy_of_other_shards(100ms);
+  check_copies_after_dead_replica(/*has_space_for_log_spill=*/false, 20ms);
+  check_copies_after_dead_replica(/*has_space_for_log_spill=*/false, 100ms);
+}
+
+TEST(Replication, DeadReplicaWithALogSpillCausesNoCopy) {
+  check_copies_after_dead_replica(/*has_space_for_log_spill=*/true, 20ms);
 }
 
 TEST(Replication, IdleShardAndDeadReplicaDoNotPinSegments) {

@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "storage/key_format.h"
+#include "storage/storage.pb.h"
 #include "storage/version_filter.h"
 
 namespace tessera {
@@ -69,6 +70,19 @@ class SimulatedCursor final : public KeyValueCursor {
   bool is_incomplete_ = false;
 };
 
+class SimulatedFileEncoder final : public TableFileEncoder {
+ public:
+  void write_entry(std::string_view key, std::string_view value) override {
+    entries_.add_keys(key.data(), key.size());
+    entries_.add_values(value.data(), value.size());
+  }
+  void finish_file() override {}
+  std::string take_bytes() override { return std::exchange(entries_, {}).SerializeAsString(); }
+
+ private:
+  proto::ShardChunk entries_;
+};
+
 }  // namespace
 
 class SimulatedKeyValueStore::Batch final : public KeyValueBatch {
@@ -81,6 +95,12 @@ class SimulatedKeyValueStore::Batch final : public KeyValueBatch {
   void write_entry(std::string_view key, std::optional<std::string_view> value) override {
     TESSERA_CHECK(writes_.empty() || writes_.back().first < key, "batch keys must be ascending");
     writes_.emplace_back(key, value);
+  }
+  void append_encoded_bytes(std::string_view bytes) override {
+    proto::ShardChunk entries;
+    TESSERA_CHECK(entries.ParseFromString(std::string(bytes)), "malformed table file");
+    for (int index = 0; index < entries.keys_size(); ++index)
+      write_entry(entries.keys(index), entries.values(index));
   }
   void commit_batch() override {
     if (store_.is_full_) throw std::runtime_error("injected store failure");
@@ -116,6 +136,10 @@ std::unique_ptr<KeyValueCursor> SimulatedKeyValueStore::open_cursor(const Cursor
 
 std::unique_ptr<KeyValueBatch> SimulatedKeyValueStore::create_batch(size_t /*writer_id*/) {
   return std::make_unique<Batch>(*this);
+}
+
+std::unique_ptr<TableFileEncoder> SimulatedKeyValueStore::create_file_encoder() {
+  return std::make_unique<SimulatedFileEncoder>();
 }
 
 void SimulatedKeyValueStore::raise_garbage_collection_horizon(Timestamp horizon) {

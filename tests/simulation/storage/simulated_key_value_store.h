@@ -26,6 +26,7 @@ class SimulatedKeyValueStore final : public KeyValueStore {
 
   std::unique_ptr<KeyValueCursor> open_cursor(const CursorOptions& options) override;
   std::unique_ptr<KeyValueBatch> create_batch(size_t writer_id) override;
+  std::unique_ptr<TableFileEncoder> create_file_encoder() override;
   void raise_garbage_collection_horizon(Timestamp horizon) override;
   uint64_t estimate_size(std::string_view start_key, std::string_view end_key) override;
   void discard_range(std::string_view start_key, std::string_view end_key) override;

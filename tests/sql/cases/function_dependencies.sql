@@ -75,4 +75,21 @@ INSERT INTO moods (id) VALUES (1) RETURNING *;
 CREATE FUNCTION count_moods() RETURNS bigint BEGIN ATOMIC SELECT 1; SELECT count(*) FROM moods WHERE mood = get_mood(); END;
 DROP TABLE moods;
 SELECT count_moods();
+-- An index on a call that is inlined to a column keeps the call.
+CREATE FUNCTION return_argument(value int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT value';
+CREATE TABLE seats (id int NOT NULL, number int);
+SELECT create_distributed_table('seats', 'id') \g /dev/null
+INSERT INTO seats VALUES (1, 10), (2, 20);
+CREATE UNIQUE INDEX ON seats (return_argument(id));
+CREATE INDEX ON seats (return_argument(number), (id), (number::int));
+SELECT indexdef FROM pg_indexes WHERE tablename = 'seats' ORDER BY indexname;
+INSERT INTO seats VALUES (2, 21);
+INSERT INTO seats VALUES (2, 21), (3, 30) ON CONFLICT DO NOTHING;
+UPDATE seats SET number = 22 WHERE id = 2;
+SELECT * FROM seats WHERE return_argument(id) = 2;
+SELECT * FROM seats WHERE return_argument(number) >= 22 ORDER BY number;
+CREATE TABLE seat_holds (seat_id int REFERENCES seats (id));
+DROP FUNCTION return_argument;
+DROP FUNCTION return_argument CASCADE;
+SELECT count(*) FROM pg_indexes WHERE tablename = 'seats';
 DROP SCHEMA app, tools CASCADE;

@@ -94,3 +94,15 @@ CREATE TABLE member_levels (id int PRIMARY KEY, level member_level, scores int[]
 CREATE INDEX ON member_levels (level enum_ops, scores array_ops);
 DROP TABLE member_levels;
 DROP TYPE member_level;
+
+-- The row for which a concurrent build has failed can be corrected or deleted.
+CREATE TABLE divisors (id int PRIMARY KEY, divisor int);
+INSERT INTO divisors VALUES (1, 0), (2, 0), (3, 1);
+CREATE INDEX CONCURRENTLY divisors_inverse ON divisors ((1 / divisor));
+CREATE INDEX CONCURRENTLY divisors_tokens ON divisors USING gin ((ARRAY[1 / divisor]));
+INSERT INTO divisors VALUES (4, 0);
+UPDATE divisors SET divisor = 1 - divisor WHERE id IN (1, 3);
+DELETE FROM divisors WHERE divisor = 0;
+REINDEX TABLE divisors;
+SELECT id FROM divisors WHERE 1 / divisor = 1;
+DROP TABLE divisors;

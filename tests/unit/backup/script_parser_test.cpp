@@ -1,4 +1,4 @@
-#include "cli/backup/script_parser.h"
+#include "cli/backup/sql_text/script_parser.h"
 
 #include <gmock/gmock.h>
 

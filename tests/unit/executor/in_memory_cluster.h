@@ -132,7 +132,10 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
   }
 
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
-    check_contract(!request.shards.empty(), "request without shards");
+    if (request.shards.empty()) {
+      check_contract(!request.takes_locks, "locking request without shards");
+      for (ShardId id = 0; id < get_shard_count(); ++id) request.shards.push_back({.shard_id = id});
+    }
     check_contract(trace.requests.empty() ||
                        !(request.is_whole_statement || trace.requests[0].is_whole_statement),
                    "is_whole_statement is set, but there are several requests");

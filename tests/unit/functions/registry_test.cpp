@@ -38,7 +38,7 @@ TEST(Registry, MarksDependenceOnTheContext) {
 }
 
 TEST(Resolution, DistinguishesUnsupportedFromUndefinedFunctions) {
-  EXPECT_EQ(capture_sqlstate([] { resolve_function("to_tsvector", {}); }), "0A000");
+  EXPECT_EQ(capture_sqlstate([] { resolve_function("ts_stat", {}); }), "0A000");
   EXPECT_EQ(capture_sqlstate([] { resolve_function("misspelled", {}); }), "42883");
 }
 

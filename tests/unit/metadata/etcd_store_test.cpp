@@ -192,6 +192,24 @@ TEST_F(EtcdStoreTest, TimesOutAndUsesTheNextMember) {
   run_scenario(check_member_rotation(*store));
 }
 
+Task<> check_repeated_write(MetadataStore& store, EventLoop& loop, std::string address) {
+  const ReservedPort closed_port;
+  const std::vector<std::string> addresses = {closed_port.get_address(), std::move(address)};
+  const auto create_store = [&] {
+    return create_etcd_store(loop, addresses, nullptr, kTestRequestTimeout);
+  };
+  MetadataTransaction transaction{"guard", "", {{"guard", "first"}}};
+  EXPECT_TRUE(co_await store.write_records(transaction));
+  // The first member refuses the connection, so the second one gets a repetition.
+  EXPECT_TRUE(co_await create_store()->write_records(transaction));
+  transaction.values["guard"] = "second";
+  EXPECT_FALSE(co_await create_store()->write_records(transaction));
+}
+
+TEST_F(EtcdStoreTest, RepeatedWriteRecognizesOnlyItsOwnValue) {
+  run_scenario(check_repeated_write(*store_, loop_, address_));
+}
+
 Task<> write_revisions(MetadataStore& store, int revision_count) {
   for (int index = 0; index < revision_count; ++index) {
     EXPECT_TRUE(co_await store.write_records({"absent", "", {{"a", "x"}}}));

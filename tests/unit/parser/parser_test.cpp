@@ -52,7 +52,7 @@ TEST(Parser, ReportsSyntaxErrorAtByteOffset) {
 }
 
 TEST(Parser, RejectsOnlyTheUnsupportedStatement) {
-  const auto statements = parse_statements("SELECT 1; LISTEN channel");
+  const auto statements = parse_statements("SELECT 1; CHECKPOINT");
   EXPECT_TRUE(statements.at(0).is_plannable());
   EXPECT_TRUE(std::holds_alternative<ast::RejectedStatement>(statements.at(1).node));
 }
@@ -74,17 +74,15 @@ TEST(Parser, NamesEachUnsupportedConstruct) {
       {"SELECT 1 FROM a JOIN b USING (c) AS d", "USING"},
       {"SELECT 1 FROM t TABLESAMPLE system (1)", "TABLESAMPLE"},
       {"SELECT 1 FROM t ORDER BY a USING <", "USING"},
-      {"SELECT 'a' COLLATE \"de_DE\"", "collation"},
-      {"SELECT B'1'", "bit string"},
       {"INSERT INTO t VALUES (1) ON CONFLICT (a int4_ops) DO NOTHING", "ON CONFLICT"},
       {"DELETE FROM t WHERE CURRENT OF c", "CURRENT OF"},
       {"CREATE TABLE t (a int, PRIMARY KEY (a) DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int PRIMARY KEY DEFERRABLE)", "DEFERRABLE"},
       {"CREATE TABLE t (a int, PRIMARY KEY (a) DEFERRABLE)", "DEFERRABLE"},
-      {"CREATE TABLE t (a int) PARTITION BY HASH (a)", "PARTITION BY"},
-      {"CREATE INDEX ON t USING gin (a)", "gin"},
-      {"/* comment */ alter system SET a = 1", "ALTER SYSTEM"},
-      {"DROP POLICY p ON v", "DROP POLICY"},
+      {"CREATE TABLE t (a int) PARTITION BY HASH ((a + 1))", "an expression in PARTITION BY"},
+      {"CREATE INDEX ON t USING brin (a)", "brin"},
+      {"/* comment */ alter tablespace a SET (b = 1)", "ALTER TABLESPACE"},
+      {"DROP EVENT TRIGGER t", "DROP EVENT TRIGGER"},
       {"COPY t FROM '/file'", "server file"},
       {"COPY t FROM STDIN WHERE a > 1", "WHERE"},
       {"PREPARE TRANSACTION 's'", "PREPARE TRANSACTION"},

@@ -19,7 +19,7 @@ std::string format_shape(const PlanNode& node) {
       "IndexTask",      "GlobalEntries", "Relocate",      "Gather",      "RoutedInsert",
       "RoutedLock",     "KeyedGather",   "Join",          "LateralJoin", "SetOperation",
       "RecursiveUnion", "WorkTable",     "BroadcastScan", "CteScan",     "Window",
-      "ProjectSet",     "PagedRead",     "ForEachChunk",  "Trigger"};
+      "ProjectSet",     "PagedRead",     "ForEachChunk",  "Trigger",     "Merge"};
   static_assert(std::size(kNames) == std::variant_size_v<PlanOperation>);
   const std::string name(kNames[node.operation.index()]);
   return node.inputs.empty() ? name : name + " " + format_shape(*node.inputs[0]);
@@ -178,10 +178,10 @@ TEST_F(Planner, BoundsTheDepthOfPlans) {
 TEST_F(Planner, NamesUnsupportedConstructs) {
   const std::pair<const char*, const char*> test_cases[] = {
       {"SELECT (SELECT sum(a)) FROM t", "enclosing query"},
-      {"INSERT INTO t VALUES (1, 1) ON CONFLICT (a, b) DO UPDATE SET c = (SELECT t.c)",
+      {"INSERT INTO t VALUES (1, 1) ON CONFLICT (a, b) DO UPDATE SET c = (SELECT t.c || random())",
        "correlated"},
       {"SELECT (WITH w AS (SELECT a) SELECT 1 FROM w, w v) FROM t", "correlated WITH"},
-      {"SELECT ctid FROM t", "ctid"},
+      {"SELECT xmin FROM t", "xmin"},
       {"SELECT generate_series(1, generate_series(1, count(*)))", "set-returning"},
       {"SELECT * FROM pg_class", "pg_class"},
       {"SELECT * FROM (SELECT * FROM t LIMIT 1) s FOR UPDATE", "FOR UPDATE"},

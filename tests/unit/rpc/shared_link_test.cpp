@@ -98,6 +98,23 @@ TEST(SharedLink, WritesFourBatchesPerRoundTripWhenBusy) {
   EXPECT_NEAR(static_cast<double>(fixture.client_writes.size()), 400, 30);
 }
 
+TEST(SharedLink, ExpeditedMessageIsNotPaced) {
+  LinkFixture fixture;
+  fixture.warm_link();
+  for (int index = 0; index < 100; ++index) {
+    fixture.get_peer(0).send_message(LargeMessage());
+    fixture.simulator.run_for(kRoundTripTime / 40);
+  }
+  fixture.client_writes.clear();
+  for (size_t write_count = 1; write_count <= 10; ++write_count) {
+    fixture.get_peer(0).get_loop().expedite_next_message();
+    fixture.get_peer(0).send_message(LargeMessage());
+    EXPECT_EQ(fixture.client_writes.size(), write_count);
+  }
+  fixture.simulator.run_for(2 * kRoundTripTime);
+  EXPECT_EQ(fixture.large_message_count, 110);
+}
+
 TEST(WritePacer, LengthensIntervalsWithUtilizationButDelaysNoIdleLink) {
   for (const auto& [percent, expected_interval] :
        std::map<int, Duration>{{0, 1ms}, {45, 1ms}, {60, 4ms}, {80, 8ms}, {255, 8ms}}) {

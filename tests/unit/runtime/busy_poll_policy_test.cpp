@@ -37,6 +37,19 @@ TEST(BusyPollPolicyTest, PollsAtLowUtilizationOnlyOnTheSoleActiveLoop) {
   EXPECT_FALSE(second.is_polling());
 }
 
+TEST(BusyPollPolicyTest, PollsForALimitedTimeAfterUrgentWork) {
+  BusyPollGroup group{kPollDuration};
+  PolicyDriver first(group);
+  PolicyDriver second(group);
+  first.run_iterations(20us, 200us);
+  second.run_iterations(20us, 200us);
+  first.policy.record_urgent_work(first.now);
+  EXPECT_TRUE(first.is_polling());
+  EXPECT_FALSE(second.is_polling());
+  first.run_iterations(20us, 200us);
+  EXPECT_FALSE(first.is_polling());
+}
+
 TEST(BusyPollPolicyTest, PollsAtHighUtilizationUnlessTheCoreIsContended) {
   BusyPollGroup group{kPollDuration};
   PolicyDriver first(group);

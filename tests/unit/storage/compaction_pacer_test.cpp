@@ -51,6 +51,17 @@ TEST(CompactionPacer, StopsDeferringWhileCompactionsAreStillLimited) {
   }
 }
 
+TEST(CompactionPacer, AdmitsMoreFilesOfBulkWritesUntilTheyAreCompacted) {
+  CompactionPacer pacer(/*writer_count=*/1);
+  pacer.record_bulk_write(kStartTime);
+  pacer.add_bulk_files(50);
+  pacer.update_debt(/*level0_file_count=*/50, 0);
+  EXPECT_TRUE(pacer.should_defer_compactions(kStartTime));
+  pacer.update_debt(/*level0_file_count=*/0, 0);
+  pacer.update_debt(/*level0_file_count=*/50, 0);
+  EXPECT_TRUE(pacer.has_backlog());
+}
+
 TEST(CompactionPacer, CountsTheDebtOfLowerLevels) {
   CompactionPacer pacer(/*writer_count=*/2);
   pacer.update_debt(/*level0_file_count=*/0, uint64_t{60} << 30);

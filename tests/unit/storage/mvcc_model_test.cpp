@@ -30,6 +30,7 @@ class ModelChecker {
     } else if (selector < 75) {
       check_scan(table_id, table, generate_range());
       check_shard_search(table_id, table, generate_range());
+      check_cached_rows(table_id, table);
       check_tail_start(table_id, generate_range());
     } else if (selector < 80) {
       check_records(shard_id, generate_range());
@@ -177,11 +178,26 @@ class ModelChecker {
     const ShardMatches matches =
         store.search_shards({table_id.relation_id, {&range, 1}, is_backward, max_key_count},
                             {&table_id.shard_id, 1}, snapshot);
-    if (!matches.excludes_other_shards() || !matches.indexes.empty()) return;
+    if (!matches.excludes_other_shards() || !matches.unlisted_indexes.empty()) return;
     for (const auto& [key, versions] : table.rows) {
       if (matches.stop_key && (is_backward ? key <= *matches.stop_key : key >= *matches.stop_key))
         continue;
-      RC_ASSERT(!range.contains_key(key) || !get_visible_version(versions, snapshot).value);
+      RC_ASSERT(!range.contains_key(key) || !get_visible_version(versions, snapshot).value ||
+                std::ranges::count(matches.keys, key, &ShardKey::key) == 1);
+    }
+    RC_ASSERT(std::ranges::is_sorted(matches.keys, [&](const auto& left, const auto& right) {
+      return is_backward ? left.key > right.key : left.key < right.key;
+    }));
+  }
+  void check_cached_rows(TableShard table_id, const Table& table) {
+    const Timestamp snapshot = generate_snapshot();
+    std::vector<RowLookup> lookups;
+    for (const auto& [key, versions] : table.rows) lookups.push_back({table_id.shard_id, key});
+    fixture_.get_store().find_cached_rows(table_id.relation_id, snapshot, lookups);
+    for (const RowLookup& lookup : lookups) {
+      RC_ASSERT(!lookup.is_answered ||
+                lookup.value ==
+                    get_visible_version(table.rows.at(std::string(lookup.key)), snapshot).value);
     }
   }
   // A key outside `range` would make a backward cursor repeat its window forever.

@@ -69,6 +69,21 @@ TEST_P(MvccStoreTest, CollectsShadowedVersionsTombstonesAndDroppedTables) {
   EXPECT_EQ(fixture_.scan_rows(kTable, {}, 3), (RowList{{"a", "visible"}}));
 }
 
+TEST_P(MvccStoreTest, ReadsAVersionThatPrecedesThePurgeOfAnOlderOne) {
+  MvccStore& store = fixture_.get_store();
+  const VersionHeader header{.kind = VersionKind::kInsertion, .pending_tag = {.writer_id = 9}};
+  store.set_pending_writers(kTable.shard_id, {{9, {}}});
+  store.write_pending_version(kTable, "a", 1, "aborted", header);
+  store.write_pending_version(kTable, "b", 1, "aborted", header);
+  store.write_version(kTable, "a", 5, "committed");
+  fixture_.flush_writes();
+  for (const char* key : {"a", "b"}) store.write_pending_version(kTable, key, 2, {}, header);
+  store.set_pending_writers(kTable.shard_id, {});
+
+  EXPECT_EQ(fixture_.run_task(store.read_stored_version(kTable, "a", 6)).commit_timestamp, 5);
+  EXPECT_EQ(fixture_.scan_rows(kTable, {}, 6), (RowList{{"a", "committed"}}));
+}
+
 TEST_P(MvccStoreTest, KeepsHeadersInACopyAndCollectsMovedKeys) {
   const VersionHeader departure{.successor_key = "b"};
   const VersionHeader arrival{

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "common/metrics.h"
 #include "storage/key_format.h"
 #include "unit/storage/store_fixture.h"
 
@@ -90,6 +91,28 @@ TEST_P(ShardCopyTest, SnapshotOutlivesTheDeletionOfItsShard) {
 
 INSTANTIATE_TEST_SUITE_P(Stores, ShardCopyTest,
                          testing::Values(StoreKind::kSimulated, StoreKind::kRocksDb));
+
+TEST(RocksDbIngestion, PutsOnlyRunsOfNewKeysBelowLevel0) {
+  StoreFixture fixture(StoreKind::kRocksDb, 1, kBudget);
+  const auto flush_rows = [&](TableShard table, Timestamp timestamp) {
+    const prometheus::Gauge& gauge =
+        get_gauge("store_level0_files", "Table files in RocksDB's level 0.");
+    const double file_count = gauge.Value();
+    write_rows(fixture, table, 500, timestamp);
+    fixture.flush_writes();
+    return gauge.Value() - file_count;
+  };
+  EXPECT_EQ(flush_rows(kTable, 1), 0);
+  // This file has only the engine record.
+  EXPECT_EQ(flush_rows(kNeighborTable, 2), 1);
+  EXPECT_EQ(std::ranges::count(std::filesystem::directory_iterator(fixture.get_directory()), ".sst",
+                               [](const auto& entry) { return entry.path().extension().string(); }),
+            4);
+  EXPECT_EQ(flush_rows(kTable, 3), 1);
+  fixture.restart_process();
+  EXPECT_EQ(fixture.scan_rows(kTable, {}, 1).size(), 500);
+  EXPECT_EQ(fixture.scan_rows(kNeighborTable, {}, 3).size(), 500);
+}
 
 TEST(RocksDbSpace, IsReclaimedAfterClearingAShardOrDroppingATable) {
   for (const bool is_drop : {false, true}) {

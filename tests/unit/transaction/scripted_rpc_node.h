@@ -67,6 +67,7 @@ class ScriptedRpcNode final : public RpcNode {
   }
   void close_connections(const std::string& /*address*/) override {}
   void set_address_blocked(const std::string& /*address*/, bool /*is_blocked*/) override {}
+  void set_node_ids(NodeId /*local_node_id*/, std::vector<NodeId> /*failed_node_ids*/) override {}
   void add_disconnect_handler(absl::AnyInvocable<void(ConnectionId)> /*handler*/) override {}
   void send_response(RpcCaller /*caller*/, const RpcMessage& /*response*/) override {}
   void send_error(RpcCaller /*caller*/, const SqlError& /*error*/) override {}

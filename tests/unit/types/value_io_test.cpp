@@ -137,7 +137,7 @@ TEST(DataType, ResolvesAndFormatsNames) {
   EXPECT_EQ(make_type("varchar", {10}).typmod, 14);
   EXPECT_EQ(capture_sqlstate([] { make_type("varchar", {0}); }), "22023");
   EXPECT_EQ(capture_sqlstate([] { make_type("text", {1}); }), "42601");
-  EXPECT_EQ(capture_sqlstate([] { make_type("tsvector", {}); }), "0A000");
+  EXPECT_EQ(capture_sqlstate([] { make_type("xml", {}); }), "0A000");
   EXPECT_EQ(capture_sqlstate([] { make_type("misspelled", {}); }), "42704");
 }
 

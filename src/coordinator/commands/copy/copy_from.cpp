@@ -235,10 +235,12 @@ Task<uint64_t> copy_from_client(SessionContext& session, const ast::CopyStatemen
   for (bool is_locked = false; !is_locked;) {
     const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
     tables[0] = co_await session.catalog.open_table(statement.table);
+    const auto row_security = co_await load_row_security_rules(session, tables);
     std::vector<RelationUse> uses;
     co_await run_unauthorized_binding(
         session,
-        [&](const BindingContext& context) {
+        [&](BindingContext context) {
+          context.row_security = row_security.get();
           copy = plan_copy_from(statement, context, is_restore);
         },
         tables, &uses);

@@ -36,9 +36,9 @@ class CopyInsertion {
  private:
   // Cursors, portals and deferred checks can refer to the old relation.
   [[nodiscard]] bool can_replace_table() const {
-    return session_.catalog.has_created_relation(table_->id) && can_load_indexes(table_->indexes) &&
-           table_->foreign_keys.empty() && table_->triggers.empty() &&
-           session_.cursors.is_empty() &&
+    return session_.catalog.has_created_relation(table_->id) && !table_->is_partition() &&
+           can_load_indexes(table_->indexes) && table_->foreign_keys.empty() &&
+           table_->triggers.empty() && session_.cursors.is_empty() &&
            (session_.portals == nullptr || !session_.portals->has_open_query()) &&
            !session_.deferred_events.has_events();
   }

@@ -3,17 +3,20 @@
 #include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/key_ddl.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/policy_ddl.h"
 #include "coordinator/commands/ddl/row_size_check.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/execution/function_snapshots.h"
+#include "coordinator/logical/published_subsets.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/index_definition.h"
+#include "sql/binder/inverted_key_types.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/table_definition.h"
 #include "sql/functions/casts.h"
@@ -231,6 +234,8 @@ Task<> TableAlteration::drop_column_dependents(uint32_t index, DropCascade& casc
   drop_dependent_triggers(
       table_, [&](const auto& trigger) { return trigger_uses_column(trigger, index); }, object,
       cascade);
+  co_await drop_column_policies(session_, table_, index, object, cascade);
+  co_await drop_column_publications(session_, table_, index, object, cascade);
   std::vector<DescriptorPtr> views = co_await lock_column_views(session_, table_, index);
   if (!views.empty() || !table_.foreign_keys.empty() || !table_.referencing_keys.empty()) {
     co_await store_changes();
@@ -240,7 +245,10 @@ Task<> TableAlteration::drop_column_dependents(uint32_t index, DropCascade& casc
     co_await reload_table();
   }
   for (const IndexDescriptor& candidate : std::vector(table_.indexes)) {
-    if (uses_column(candidate, index)) co_await drop_index(candidate.name, cascade.is_cascading());
+    if (!uses_column(candidate, index)) continue;
+    if (candidate.is_exclusion && std::ranges::count(candidate.keys, index, &IndexKey::column) == 0)
+      cascade.add_dependent("constraint " + candidate.name, object);
+    co_await drop_index(candidate.name, cascade.is_cascading());
   }
   if (std::ranges::count(table_.primary_key, index) > 0)
     co_await drop_primary_key(cascade.is_cascading());
@@ -272,6 +280,8 @@ Task<> TableAlteration::check_type_change(uint32_t index) {
                      "cannot alter type of a column used by a generated column");
     }
   }
+  co_await reject_policy_column(session_, table_, index);
+  co_await reject_filtered_column(session_, table_, index);
   const std::vector<DescriptorPtr> views = co_await lock_column_views(session_, table_, index);
   if (views.empty()) co_return;
   throw SqlError(SqlState::kFeatureNotSupported,
@@ -301,6 +311,13 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
                                quote_identifier(column.name), format_type_name(type)));
   }
   co_await check_type_change(index);
+  for (IndexDescriptor& other : table_.indexes) {
+    for (IndexKey& key : other.keys) {
+      if (key.column == index) validate_overlap_type(type.id, key);
+      if (other.is_inverted && key.column == index)
+        resolve_inverted_class(type.id, other.is_gist, key.operator_class);
+    }
+  }
   add_named_type_reference(column.type, table_);
   if (type.get_declared_type() != column.type.get_declared_type()) {
     add_explicit_casts(table_, *stored_, index, context);

@@ -2,10 +2,12 @@
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/key_ddl.h"
+#include "coordinator/commands/ddl/materialized_views.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/table_constraints.h"
 #include "coordinator/commands/indexes/index_ddl.h"
+#include "coordinator/commands/partitions/partition_ddl.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
@@ -33,8 +35,8 @@ Task<> TableAlteration::add_index_constraint(const ast::IndexConstraint& constra
   ast::PrimaryKeyConstraint& key = primary_key.primary_key.emplace();
   key.name = constraint.name.empty() ? index->name : constraint.name;
   key.storage_options = index->storage_options;
-  for (const auto& [column, expression, is_descending, has_nulls_first, operator_class, collation] :
-       index->keys) {
+  for (const auto& [column, expression, is_descending, has_nulls_first, operator_class, collation,
+                    tests_overlap] : index->keys) {
     if (!index->is_unique || !index->predicate.empty() || !column || is_descending ||
         has_nulls_first || !collation.empty() || operator_class.ends_with("_pattern_ops")) {
       throw SqlError(SqlState::kWrongObjectType, R"(index "{}" cannot implement a constraint)",
@@ -67,6 +69,14 @@ Task<> TableAlteration::add_index_constraint(const ast::IndexConstraint& constra
 Task<> TableAlteration::add_constraints(const ast::TableConstraints& constraints) {
   if (constraints.index_constraint)
     co_return co_await add_index_constraint(*constraints.index_constraint);
+  if (constraints.primary_key && table_.is_partition()) {
+    co_await store_changes();
+    co_await add_partition_primary_key(session_, stored_, *constraints.primary_key);
+    co_await reload_table();
+    ast::TableConstraints other_constraints = constraints;
+    other_constraints.primary_key.reset();
+    co_return co_await add_constraints(other_constraints);
+  }
   const std::vector<CheckConstraint> old_checks = table_.check_constraints;
   co_await run_unauthorized_binding(session_, [&](const BindingContext& context) {
     bind_constraints(constraints, context, table_);
@@ -123,8 +133,8 @@ Task<> TableAlteration::drop_primary_key(bool is_cascading) {
     DropCascade cascade(is_cascading);
     std::vector<DescriptorPtr> dropped_views;
     for (const DescriptorPtr& view : dependents) {
-      if (view->kind != RelationKind::kView) continue;
-      std::vector<DescriptorPtr> sources{view};
+      if (view->get_view().query.empty()) continue;
+      std::vector<DescriptorPtr> sources{make_query_view(*view)};
       co_await session_.catalog.add_view_sources(sources, SessionCatalog::Source::kCatalog);
       if (!depends_on_primary_key(session_.create_binding_context(sources), *view, table_))
         continue;

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "catalog/row_expiry.h"
 #include "coordinator/commands/ddl/composite_types.h"
 #include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/key_ddl.h"
@@ -11,6 +12,8 @@
 #include "coordinator/commands/ddl/table_options.h"
 #include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/commands/ddl/type_users.h"
+#include "coordinator/commands/partitions/attachment.h"
+#include "coordinator/commands/partitions/partition_ddl.h"
 #include "coordinator/logical/publication_ddl.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
@@ -66,6 +69,11 @@ bool uses_whole_row(const IndexDescriptor& index) {
 }  // namespace
 
 Task<> alter_object(SessionContext& session, const ast::AlterStatement& statement) {
+  const ast::PartitionLink* link = statement.actions.empty() || !statement.actions[0].partition
+                                       ? nullptr
+                                       : &statement.actions[0].partition.value();
+  if (link != nullptr && statement.object.kind == ast::ObjectKind::kIndex)
+    co_return co_await attach_partition_index(session, statement.object.name, link->table);
   DescriptorPtr entry = co_await lock_object(session, statement.object, /*requires_kind=*/false);
   if (!entry) co_return;
   if (const TypeId type = entry->get_defined_type(); type != TypeId::kNone) {
@@ -77,12 +85,26 @@ Task<> alter_object(SessionContext& session, const ast::AlterStatement& statemen
   if (entry->kind != RelationKind::kTable) {
     co_return co_await alter_other_object(session, std::move(entry), statement.actions);
   }
+  for (const ast::AlterAction& action : statement.actions) {
+    constexpr Kind kViewKinds[] = {Kind::kSetOwner, Kind::kSetOptions, Kind::kResetOptions,
+                                   Kind::kTuneColumn};
+    if (std::ranges::count(kViewKinds, action.kind) == 0)
+      reject_materialized_view(*entry, "this ALTER action");
+  }
+  if (link != nullptr) {
+    co_return co_await (statement.actions[0].kind == Kind::kAttachPartition
+                            ? attach_partition(session, std::move(entry), *link)
+                            : detach_partition(session, std::move(entry), link->table));
+  }
   co_await alter_table(session, std::move(entry), statement.actions);
 }
 
 Task<> alter_table(SessionContext& session, DescriptorPtr table,
                    std::span<const ast::AlterAction> actions) {
   session.deferred_events.reject_pending_events(*table, "ALTER TABLE");
+  for (const ast::AlterAction& action : actions) {
+    if (table->partitioning) co_await check_partition_action(session, table, action);
+  }
   TableAlteration alteration(session, std::move(table));
   co_await alteration.run_actions(actions);
 }
@@ -95,6 +117,7 @@ Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
       };
   for (size_t index = 0; index < actions.size(); ++index) {
     const Kind kind = actions[index].kind;
+    if (table_.partitioning) apply_to_partitions(actions[index], table_);
     co_await run_action(actions[index]);
     if (index + 1 < actions.size() && actions[index + 1].kind == kind) continue;
     // An expression over several columns can be valid only once all have their new types.
@@ -121,6 +144,7 @@ Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
       co_await add_constraints(*constraints);
     }
   }
+  parse_row_expiry(table_);
   co_await store_changes();
   const auto changes_row_type = [](Kind kind) {
     return kind == Kind::kAddColumn || kind == Kind::kDropColumn || kind == Kind::kAlterType;
@@ -177,8 +201,16 @@ Task<> TableAlteration::run_action(const ast::AlterAction& action) {
       co_return set_replica_identity(action, table_);
     case Kind::kSetTriggerMode:
       co_return co_await set_trigger_mode(session_, action, table_);
+    case Kind::kEnableRowSecurity:
+      table_.has_row_security = !action.is_negated;
+      co_return;
+    case Kind::kForceRowSecurity:
+      table_.forces_row_security = !action.is_negated;
+      co_return;
     case Kind::kSetOwner:
       // change_owner runs it after the other actions.
+    case Kind::kAttachPartition:
+    case Kind::kDetachPartition:
       co_return;
   }
 }

@@ -50,6 +50,11 @@ Task<std::unique_ptr<SqlError>> try_in_new_session(LoopContext& loop, uint32_t d
   co_return failure;
 }
 
+Task<> run_in_new_session(LoopContext& loop, std::function<Task<>(SessionContext&)> work) {
+  if (const auto error = co_await try_in_new_session(loop, /*database_oid=*/0, std::move(work)))
+    throw SqlError(*error);
+}
+
 Task<> run_in_background(LoopContext& loop, uint32_t database_oid, std::string_view action,
                          std::function<Task<>(SessionContext&)> work) {
   // The caller can be a session's destructor, which has yet to release its locks.

@@ -11,8 +11,11 @@ namespace tessera {
 Task<std::unique_ptr<SqlError>> try_in_new_session(LoopContext& loop, uint32_t database_oid,
                                                    std::function<Task<>(SessionContext&)> work);
 
-// Repeats that with exponential backoff until
-// it succeeds. `action` is a string literal for the log.
+// The same outside any database, but it throws the error.
+Task<> run_in_new_session(LoopContext& loop, std::function<Task<>(SessionContext&)> work);
+
+// Repeats try_in_new_session with exponential backoff until it succeeds. `action` is a string
+// literal for the log.
 Task<> run_in_background(LoopContext& loop, uint32_t database_oid, std::string_view action,
                          std::function<Task<>(SessionContext&)> work);
 

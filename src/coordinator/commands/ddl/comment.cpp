@@ -2,6 +2,7 @@
 
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/policy_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/trigger_ddl.h"
 
@@ -38,6 +39,8 @@ Task<> store_comment(SessionContext& session, const ast::CommentStatement& state
     (co_await session.access.load_rights()).require_ownership(*entry);
   const uint32_t oid = !statement.trigger_name.empty()
                            ? entry->triggers[get_trigger_index(*entry, statement.trigger_name)].oid
+                       : !statement.policy_name.empty()
+                           ? entry->policies[get_policy_index(*entry, statement.policy_name)].oid
                        : statement.constraint_name.empty()
                            ? entry->oid
                            : get_constraint_oid(*entry, statement.constraint_name);

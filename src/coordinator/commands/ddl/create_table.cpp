@@ -1,5 +1,6 @@
 #include "coordinator/commands/ddl/create_table.h"
 
+#include "catalog/row_expiry.h"
 #include "coordinator/commands/ddl/distribution.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
@@ -8,10 +9,12 @@
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_options.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/commands/partitions/partition_ddl.h"
 #include "coordinator/execution/session_checkpoint.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/state/session_computation.h"
+#include "coordinator/state/transaction_block.h"
 #include "coordinator/state/undo_scope.h"
 #include "sql/binder/table_definition.h"
 #include "sql/binder/view_binder.h"
@@ -39,6 +42,10 @@ Task<std::optional<RelationDescriptor>> prepare_table(SessionContext& session,
     throw SqlError(SqlState::kInvalidTableDefinition,
                    "ON COMMIT can only be used on temporary tables");
   }
+  if (statement.commit_action == CommitAction::kDeleteRows && statement.partition_key) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "ON COMMIT DELETE ROWS is not supported for a partitioned table");
+  }
   apply_relation_options(statement.options, /*is_reset=*/false, table);
   co_return table;
 }
@@ -50,6 +57,7 @@ void assign_storage(SessionContext& session, RelationDescriptor& table) {
 
 Task<DescriptorPtr> insert_table_entry(SessionContext& session, RelationDescriptor table,
                                        CommitAction commit_action) {
+  parse_row_expiry(table);
   co_await resolve_relation_placeholders(session, table);
   co_await bind_table_expressions(session, table);
   DescriptorPtr stored = co_await session.catalog.insert_entry(std::move(table));
@@ -62,7 +70,8 @@ Task<DescriptorPtr> insert_table_entry(SessionContext& session, RelationDescript
 // `tables` are those that `query` uses.
 Task<std::shared_ptr<const StatementPlan>> plan_query_insertion(
     SessionContext& session, const ast::Statement& query, std::span<const DataType> parameter_types,
-    std::vector<DescriptorPtr> tables, const RelationDescriptor& table) {
+    std::vector<DescriptorPtr> tables, const RelationDescriptor& table,
+    const RowSecurityRules* row_security) {
   // No identifier is this long, so the new table cannot hide one that the query names.
   const auto target = std::make_shared<RelationDescriptor>(table);
   target->schema.assign(64, ' ');
@@ -76,20 +85,22 @@ Task<std::shared_ptr<const StatementPlan>> plan_query_insertion(
   std::shared_ptr<const StatementPlan> plan;
   co_await run_binding(
       session,
-      [&](const BindingContext& context) {
+      [&](BindingContext context) {
+        context.row_security = row_security;
         plan = plan_statement(insert, context, parameter_types).plan;
       },
       tables);
   co_return plan;
 }
 
-Task<std::optional<uint64_t>> create_table_from_query(SessionContext& session,
-                                                      const ast::CreateTableAsStatement& statement,
-                                                      std::span<const DataType> parameter_types,
-                                                      const Row& parameters) {
+Task<> create_table_from_query(SessionContext& session,
+                               const ast::CreateTableAsStatement& statement,
+                               std::span<const DataType> parameter_types, const Row& parameters,
+                               std::optional<uint64_t>& row_count) {
   const ast::Statement& query = *statement.query;
   std::vector<DescriptorPtr> tables;
   PlannedStatement source;
+  std::shared_ptr<const RowSecurityRules> row_security;
   TargetLocks target_locks(session);
   for (bool is_locked = false; !is_locked;) {
     const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
@@ -98,10 +109,12 @@ Task<std::optional<uint64_t>> create_table_from_query(SessionContext& session,
     std::vector<DescriptorPtr> shared_relations = tables;
     std::erase_if(shared_relations, std::not_fn(is_shared_relation));
     if (!co_await session.catalog.lock_resolved_relations(shared_relations, stamp)) continue;
+    row_security = co_await load_row_security_rules(session, tables);
     std::vector<RelationUse> uses;
     co_await run_unauthorized_binding(
         session,
-        [&](const BindingContext& context) {
+        [&](BindingContext context) {
+          context.row_security = row_security.get();
           source = plan_statement(query, context, parameter_types, ParameterPolicy::kDeclaredOnly);
         },
         tables, &uses);
@@ -110,27 +123,25 @@ Task<std::optional<uint64_t>> create_table_from_query(SessionContext& session,
     is_locked = co_await target_locks.lock_relations(source.plan->relations, uses, stamp);
   }
   std::optional<RelationDescriptor> table = co_await prepare_table(session, statement.definition);
-  if (!table) co_return std::nullopt;
+  if (!table) co_return;
   std::vector<std::string> column_names;
   for (const ast::ColumnDefinition& column : statement.definition.columns)
     column_names.push_back(column.name.name);
   add_result_columns(source.plan->result_columns, column_names, *table);
   assign_storage(session, *table);
-  std::optional<uint64_t> row_count;
   if (statement.has_data) {
     // The entry is inserted after the query has run, which is too late to report a duplicate name.
     if (!statement.definition.if_not_exists)
       co_await is_creation_skipped(session, *table, /*if_not_exists=*/false);
     session.statement->uses_tables = true;
     const SessionProgress::Scope progress(session.progress, "CREATE TABLE AS", &*table);
-    const auto plan =
-        co_await plan_query_insertion(session, query, parameter_types, tables, *table);
+    const auto plan = co_await plan_query_insertion(session, query, parameter_types, tables, *table,
+                                                    row_security.get());
     row_count = co_await load_new_table(session, *table, plan, parameters);
   }
   const DescriptorPtr stored =
       co_await insert_table_entry(session, std::move(*table), statement.definition.commit_action);
   if (!statement.has_data) co_await create_on_shards(session, *stored);
-  co_return row_count;
 }
 
 }  // namespace
@@ -142,6 +153,8 @@ Task<RelationDescriptor> prepare_relation(SessionContext& session, const ast::Ta
   if (requested == RelationPersistence::kTemporary && name.schema.empty())
     qualified_name.schema = kTemporarySchemaAlias;
   RelationDescriptor relation = co_await session.catalog.prepare_entry(qualified_name, kind);
+  if (is_temporary_schema(relation.schema))
+    session.block->reject_if_restricted("create temporary table");
   if (requested == RelationPersistence::kPermanent) co_return relation;
   if ((requested == RelationPersistence::kTemporary) != is_temporary_schema(relation.schema)) {
     throw SqlError(SqlState::kInvalidTableDefinition,
@@ -165,6 +178,7 @@ Task<bool> is_creation_skipped(SessionContext& session, const RelationDescriptor
 Task<> create_table(SessionContext& session, ast::CreateTableStatement statement) {
   std::optional<RelationDescriptor> table = co_await prepare_table(session, statement);
   if (!table) co_return;
+  if (statement.parent) co_return co_await create_partition(session, statement, std::move(*table));
   const std::vector<LikeSource> like_sources = co_await expand_like_clauses(session, statement);
   for (uint32_t index = 0; index < statement.columns.size(); ++index)
     co_await prepare_column_default(session, *table, index, statement.columns[index]);
@@ -173,6 +187,8 @@ Task<> create_table(SessionContext& session, ast::CreateTableStatement statement
   });
   co_await name_primary_key(session, statement.constraints, *table);
   for (const LikeSource& source : like_sources) co_await copy_like_details(session, source, *table);
+  if (statement.partition_key)
+    co_await add_partition_key(session, *statement.partition_key, *table);
   assign_storage(session, *table);
   const DescriptorPtr stored =
       co_await insert_table_entry(session, std::move(*table), statement.commit_action);
@@ -186,13 +202,21 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                               const ast::CreateTableAsStatement& statement,
                                               std::span<const DataType> parameter_types,
                                               const Row& parameters) {
+  std::optional<uint64_t> row_count;
+  co_await retry_stale_query(session, [&] {
+    return create_table_from_query(session, statement, parameter_types, parameters, row_count);
+  });
+  co_return row_count;
+}
+
+Task<> retry_stale_query(SessionContext& session, absl::FunctionRef<Task<>()> run_attempt) {
   const uint64_t irreversible_call_count = session.get_irreversible_call_count();
   const auto catalog_mark = session.catalog.create_mark();
   const SessionCheckpoint checkpoint(session);
   for (int attempt_count = 1;; ++attempt_count) {
     UndoScope scope(session.transaction);
     try {
-      co_return co_await create_table_from_query(session, statement, parameter_types, parameters);
+      co_return co_await run_attempt();
     } catch (const SqlError& error) {
       const bool is_retryable =
           error.sqlstate == SqlState::kStalePlan || error.cause == ErrorCause::kChangedRow;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "coordinator/state/session_context.h"
 #include "sql/parser/ast_schema_change.h"
 
@@ -20,5 +22,7 @@ Task<std::optional<uint64_t>> create_table_as(SessionContext& session,
                                               const ast::CreateTableAsStatement& statement,
                                               std::span<const DataType> parameter_types,
                                               const Row& parameters);
+// Runs DDL that stores the result of a query. If the query must start again, it undoes the attempt.
+Task<> retry_stale_query(SessionContext& session, absl::FunctionRef<Task<>()> run_attempt);
 
 }  // namespace tessera

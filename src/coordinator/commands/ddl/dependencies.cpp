@@ -12,6 +12,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include "catalog/object_dependencies.h"
+#include "coordinator/commands/ddl/policy_ddl.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 
 namespace tessera {
@@ -210,6 +211,12 @@ Task<> drop_dependent_defaults(SessionContext& session, const RelationDescriptor
       cascade.add_dependent("default value for " + description, object);
       column.default_expression.clear();
     }
+    for (auto& [key, text] : changed.partition_defaults) {
+      if (!mentions_object(text, index_oid.value_or(relation.oid))) continue;
+      cascade.add_dependent("a default value in a partition of " + describe_entry(*table), object);
+      text.clear();
+    }
+    drop_dependent_policies(changed, index_oid.value_or(relation.oid), object, cascade);
     if (changed != *table) co_await store_entry(session, table, std::move(changed));
   }
 }

@@ -1,5 +1,6 @@
 #include "coordinator/commands/ddl/distribution.h"
 
+#include "catalog/partition_tables.h"
 #include "coordinator/commands/ddl/concurrent_rewrite.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "types/distribution.h"
@@ -26,6 +27,7 @@ void check_colocation(const RelationDescriptor& table, uint32_t column_index,
 
 Task<DescriptorPtr> lock_undistributed_table(SessionContext& session, const ast::TableName& name) {
   DescriptorPtr table = co_await lock_existing_table(session, name);
+  reject_partition(*table, "distributing");
   if (table->persistence == RelationPersistence::kTemporary) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    R"(distributing the temporary table "{}" is not supported)", table->name);
@@ -55,6 +57,11 @@ Task<> distribute_table(SessionContext& session, ast::TableName name, std::strin
   RelationDescriptor changed = *table;
   changed.placement = {.kind = RelationPlacement::Kind::kHashDistributed,
                        .distribution_column = *column_index};
+  if (is_concurrent && std::ranges::any_of(table->indexes, &IndexDescriptor::is_exclusion)) {
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   "{} is not supported with an exclusion constraint", command);
+  }
+  if (is_concurrent) reject_partitioned_table(*table, command);
   if (colocated_table) check_colocation(*table, *column_index, *colocated_table);
   const SessionProgress::Scope progress(session.progress, command, table.get());
   if (is_concurrent) {

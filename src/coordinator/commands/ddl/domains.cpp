@@ -7,6 +7,7 @@
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/domains.h"
 #include "sql/binder/table_definition.h"
 #include "sql/parser/parser.h"
@@ -114,11 +115,11 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
       condition.empty()
           ? "value IS NOT DISTINCT FROM NULL"
           : fmt::format("({}) IS FALSE", expand_with_exact_calls(domain_table, condition));
-  const DataType value_type = domain_table.columns[0].type;
-  const std::string_view collation = !is_collatable_type(value_type.id) ? ""
-                                     : has_ascii_letters(value_type.collation)
-                                         ? R"( COLLATE "C")"
-                                         : R"( COLLATE "default")";
+  std::string collate_clause;
+  if (const DataType type = domain_table.columns[0].type; is_collatable_type(type.id)) {
+    const std::string name = get_collation_name(type.collation);
+    collate_clause = fmt::format(R"( COLLATE "{}")", name.empty() ? "default" : name);
+  }
   for (const ColumnDescriptor& column : table->columns) {
     if (!contains_type(column.type.get_declared_type(), domain.oid)) continue;
     TypeId ancestor = column.type.domain;
@@ -133,7 +134,7 @@ Task<> validate_columns(SessionContext& session, DescriptorPtr table,
     co_await lock_table_rows(session, *table, "validating the rows of");
     const std::string query =
         fmt::format("SELECT FROM (SELECT {}{} AS value FROM {}.{}) AS source WHERE {} LIMIT 1",
-                    format_name(column.name), collation, format_name(table->schema),
+                    format_name(column.name), collate_clause, format_name(table->schema),
                     format_name(table->name), violation);
     std::vector<DescriptorPtr> entries = list_type_entries(domain_table);
     entries.push_back(table);

@@ -8,13 +8,22 @@
 #include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/ddl/type_users.h"
+#include "coordinator/commands/partitions/partition_ddl.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
+#include "coordinator/schema/catalog/installed_extension.h"
 #include "coordinator/schema/locks/definition_locks.h"
 #include "sql/functions/quoting.h"
 #include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
+
+// Whether `dependent` is a table that loses only the columns, defaults or indexes that use `entry`.
+bool loses_only_parts(const RelationDescriptor& dependent, const RelationDescriptor& entry) {
+  if (!dependent.is_materialized_view()) return dependent.kind == RelationKind::kTable;
+  return entry.kind == RelationKind::kRoutine &&
+         !mentions_object(dependent.get_view().query, entry.oid);
+}
 
 // The locked entries that one statement drops, without duplicates.
 class DropList {
@@ -42,13 +51,18 @@ class DropList {
       const std::vector<DescriptorPtr> dependents =
           co_await (is_schema ? lock_schema_contents(session_, *entry)
                               : session_.catalog.list_dependents(*entry));
+      if (entry->partitioning) {
+        for (const Partition* child : entry->partitioning.list_children(entry->oid))
+          co_await add_entry(
+              RelationDescriptor{.oid = child->oid, .database_oid = entry->database_oid});
+      }
       if (is_schema) {
         for (const auto& [extension_name, oid] : entry->options)
-          cascade_.add_dependent("extension " + extension_name, describe_entry(*entry));
+          cascade_.add_dependent(describe_schema_option(extension_name), describe_entry(*entry));
       }
       for (const DescriptorPtr& dependent : dependents) {
         if (!is_schema &&
-            (dependent->kind == RelationKind::kTable || survives_drop(*dependent, *entry))) {
+            (loses_only_parts(*dependent, *entry) || survives_drop(*dependent, *entry))) {
           table_dependencies_.emplace_back(entry->oid, dependent->oid);
           continue;
         }
@@ -61,6 +75,9 @@ class DropList {
 
   Task<> delete_entries() {
     for (DescriptorPtr& entry : entries_) {
+      if (is_dropped_with_parent(*entry)) continue;
+      // An earlier entry can have had the same root.
+      if (entry->partitioning) entry = co_await session_.catalog.lock_entry(get_oid_key(*entry));
       entry = co_await discard_pending_replay(session_, entry);
       entry = co_await exclude_table_readers(session_, entry);
     }
@@ -71,7 +88,8 @@ class DropList {
     // named types are last, because only the tables that remain depend on them.
     std::ranges::sort(entries_, {}, [](const DescriptorPtr& entry) {
       using enum RelationKind;
-      return std::pair(entry->kind != kView, entry->kind == kSequence || entry->kind == kType);
+      return std::pair(entry->get_view().query.empty(),
+                       entry->kind == kSequence || entry->kind == kType);
     });
     std::set<uint32_t> used_oids;
     for (const auto& [referenced_oid, table_oid] : table_dependencies_) {
@@ -80,12 +98,17 @@ class DropList {
     for (const DescriptorPtr& listed : entries_) {
       if (used_oids.contains(listed->oid))
         co_await drop_type_uses(session_, *listed, oids_, cascade_);
+      if (is_dropped_with_parent(*listed)) continue;
       // Dropping a foreign key has changed its tables.
       DescriptorPtr entry = listed;
       if (session_.catalog.has_changed_entry(*listed))
         entry = co_await session_.catalog.find_object(listed->oid);
       // A dropped column can have owned a sequence in the list, or one that a domain in it uses.
       if (!entry) continue;
+      if (entry->is_partition()) {
+        co_await drop_partition(session_, entry);
+        continue;
+      }
       if (entry->kind == RelationKind::kSequence) co_await free_sequence_state(session_, *entry);
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session_, *entry);
       co_await session_.catalog.delete_entry(*entry);
@@ -98,6 +121,11 @@ class DropList {
   }
 
  private:
+  [[nodiscard]] bool is_dropped_with_parent(const RelationDescriptor& entry) const {
+    return entry.is_partition() &&
+           oids_.contains(entry.partitioning.get_partition(entry.oid).parent_oid);
+  }
+
   SessionContext& session_;
   DropCascade& cascade_;
   std::set<uint32_t> oids_;
@@ -117,8 +145,7 @@ Task<> drop_objects(SessionContext& session, const ast::DropStatement& statement
     } catch (SqlError& error) {
       if (error.sqlstate == SqlState::kUndefinedTable) {
         error.message =
-            fmt::format(R"({} "{}" does not exist)",
-                        get_kind_name(convert_object_kind(object.kind)), object.name.name);
+            fmt::format(R"({} "{}" does not exist)", get_kind_name(object.kind), object.name.name);
       }
       throw;
     }

@@ -5,6 +5,7 @@
 #include "coordinator/commands/ddl/distribution.h"
 #include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/policy_ddl.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/ddl/trigger_ddl.h"
 #include "coordinator/commands/ddl/type_users.h"
@@ -89,6 +90,7 @@ Task<> drop_table_expressions(SessionContext& session, DescriptorPtr table,
   drop_dependent_triggers(
       changed, [&](const auto& trigger) { return trigger_uses_object(trigger, oid); }, object,
       cascade);
+  drop_dependent_policies(changed, oid, object, cascade);
   if (changed != *table) co_await store_entry(session, table, std::move(changed));
 }
 

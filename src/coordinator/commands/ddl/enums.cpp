@@ -57,7 +57,8 @@ Task<> reject_type_name_call(SessionCatalog& catalog, const SqlError& failure) {
   const ast::TableName name{.name = failure.cause_data};
   if (!co_await catalog.find_type(name)) co_return;
   SqlError error(SqlState::kFeatureNotSupported,
-                 R"(a function-style cast to type "{}" is not supported)", name.name);
+                 R"(a function-style cast to type "{}" is not supported in this context)",
+                 name.name);
   error.position = failure.position;
   throw std::move(error).with_hint("Use CAST or the :: operator.");
 }

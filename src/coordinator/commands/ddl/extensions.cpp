@@ -6,6 +6,7 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/installed_extension.h"
+#include "sql/binder/inverted_key_types.h"
 #include "sql/parser/extension_list.h"
 #include "types/type_dependencies.h"
 
@@ -18,7 +19,8 @@ using Action = ast::ExtensionStatement::Action;
 Task<DescriptorPtr> lock_extension_schema(SessionCatalog& catalog, std::string name) {
   const std::vector<DescriptorPtr> schemas = co_await catalog.lock_entries(
       catalog.get_database_oid(), [&](const RelationDescriptor& entry) {
-        return entry.kind == RelationKind::kSchema && entry.options.contains(name);
+        return entry.kind == RelationKind::kSchema && entry.options.contains(name) &&
+               !is_search_configuration_key(name);
       });
   co_return schemas.empty() ? nullptr : schemas.front();
 }
@@ -45,6 +47,20 @@ Task<> create_extension(SessionContext& session, std::string name, std::string s
   co_await session.catalog.replace_entry(*schema, std::move(changed));
 }
 
+bool has_operator_class(const RelationDescriptor& table, std::string_view extension_name) {
+  for (const IndexDescriptor& index : table.indexes) {
+    for (const IndexKey& key : index.keys) {
+      const Extension* extension = find_operator_class_extension(
+          key.column ? get_inverted_class_name(table.columns[*key.column].type.id, index.is_gist,
+                                               key.operator_class)
+                     : key.operator_class);
+      if (index.is_inverted && extension != nullptr && extension->name == extension_name)
+        return true;
+    }
+  }
+  return false;
+}
+
 Task<> check_extension_is_unused(SessionContext& session, std::string name, bool is_cascading) {
   const bool has_type = name == format_type_name(TypeId::kCitext);
   const auto has_citext_type = [](const RelationDescriptor& entry) {
@@ -60,17 +76,17 @@ Task<> check_extension_is_unused(SessionContext& session, std::string name, bool
                                                  {{"gen_random_uuid ", ""}, {" ", "|"}})),
                  RE2::Latin1);
   for (const DescriptorPtr& entry : co_await session.catalog.list_entries()) {
-    if (has_type ? !has_citext_type(*entry)
-                 : !RE2::PartialMatch(encode_relation_descriptor(*entry), call)) {
+    const bool has_call = !find_extension(name)->function_names.empty() &&
+                          RE2::PartialMatch(encode_relation_descriptor(*entry), call);
+    if (!has_call && !(has_type && has_citext_type(*entry)) && !has_operator_class(*entry, name))
       continue;
-    }
     throw(is_cascading
               ? SqlError(SqlState::kFeatureNotSupported,
                          "dropping the objects that use extension {} is not supported", name)
               : SqlError(SqlState::kDependentObjectsStillExist,
                          "cannot drop extension {} because other objects depend on it", name))
-        .with_detail(fmt::format("The definition of {} uses its type or one of its functions.",
-                                 describe_entry(*entry)));
+        .with_detail(
+            fmt::format("The definition of {} uses one of its objects.", describe_entry(*entry)));
   }
 }
 
@@ -98,7 +114,7 @@ Task<> change_extension(SessionContext& session, const ast::ExtensionStatement& 
       co_await create_extension(session, name, statement.schema);
     } else {
       RelationDescriptor changed = *schema;
-      const auto [oid, owner_oid] = decode_extension(changed.options.at(name));
+      const auto [oid, owner_oid, mapping_code] = decode_extension(changed.options.at(name));
       const RoleRights rights = co_await session.access.load_rights();
       if (!rights.has_rights_of(owner_oid))
         throw SqlError(SqlState::kInsufficientPrivilege, "must be owner of extension {}", name);

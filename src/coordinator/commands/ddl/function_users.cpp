@@ -141,7 +141,7 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function,
     RelationDescriptor changed = make_text_owner(*user);
     if (!is_schema_renamed) reject_new_overload(changed, *function);
     preserve_call_names(changed, *function);
-    if (user->kind == RelationKind::kView) hide_added_fields(changed, *function);
+    if (!user->get_view().query.empty()) hide_added_fields(changed, *function);
     add_function_reference(*function, changed);
     if (user->kind != RelationKind::kTable && user->kind != RelationKind::kType) {
       if (changed != *user) co_await session.catalog.replace_entry(*user, std::move(changed));

@@ -5,9 +5,11 @@
 
 #include <set>
 
+#include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
 #include "common/check.h"
 #include "coordinator/commands/ddl/drop.h"
+#include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/events/foreign_keys/key_definition.h"
 #include "coordinator/events/foreign_keys/key_statements.h"
@@ -106,6 +108,8 @@ Task<DescriptorPtr> drop_referencing_keys(
 Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table,
                                     const ast::ForeignKeyConstraint& syntax) {
   const DescriptorPtr referenced = co_await lock_existing_table(session, syntax.referenced_table);
+  reject_materialized_view(*referenced, "REFERENCES");
+  reject_partition(*referenced, "REFERENCES");
   ForeignKey key = bind_foreign_key(syntax, *table, *referenced);
   key.oid = co_await session.catalog.allocate_oid();
   // As in PostgreSQL, a column list selects the matching key with the lowest OID.
@@ -115,17 +119,26 @@ Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table
   // PostgreSQL's lock order.
   co_await change_table(session, table->oid,
                         [&](RelationDescriptor& changed) { changed.foreign_keys.push_back(key); });
-  co_await change_table(session, key.referenced_table_oid, [&](RelationDescriptor& changed) {
-    changed.referencing_keys.push_back({table->oid, key});
-  });
+  co_await add_referencing_key(session, table->oid, key);
   if (key.is_validated) co_await validate_rows(session, table->oid, key);
   co_return co_await lock_key_table(session, table->oid);
+}
+
+Task<> add_referencing_key(SessionContext& session, uint32_t table_oid, const ForeignKey& key) {
+  co_await change_table(session, key.referenced_table_oid, [&](RelationDescriptor& changed) {
+    changed.referencing_keys.push_back({table_oid, key});
+  });
 }
 
 Task<DescriptorPtr> replace_foreign_key(SessionContext& session, DescriptorPtr table,
                                         std::string name, std::optional<ForeignKey> key) {
   const ForeignKey* old_key = find_foreign_key(*table, name);
   TESSERA_CHECK(old_key != nullptr, "table {} has no foreign key {}", table->name, name);
+  if (table->is_inherited(old_key->partition_oid)) {
+    throw SqlError(SqlState::kInvalidTableDefinition,
+                   R"(cannot change inherited constraint "{}" of relation "{}")", name,
+                   table->name);
+  }
   co_await change_table(session, old_key->referenced_table_oid, [&](RelationDescriptor& changed) {
     reject_pending_checks(session, changed, "ALTER TABLE");
     const auto copy = absl::c_find_if(changed.referencing_keys, [&](const ReferencingKey& other) {
@@ -157,7 +170,8 @@ Task<> revalidate_foreign_keys(SessionContext& session, DescriptorPtr table,
                                uint32_t column_index) {
   std::vector<ReferencingKey> keys;
   for (const ForeignKey& key : table->foreign_keys) {
-    if (absl::c_linear_search(key.columns, column_index)) keys.push_back({table->oid, key});
+    if (absl::c_linear_search(key.columns, column_index))
+      keys.push_back({table->get_declaring_oid(key.partition_oid), key});
   }
   for (const ReferencingKey& referencing : table->referencing_keys) {
     if (absl::c_linear_search(referencing.key.referenced_columns, column_index))
@@ -170,7 +184,7 @@ Task<> revalidate_foreign_keys(SessionContext& session, DescriptorPtr table,
     for (const DescriptorPtr& side : {owner, referenced}) {
       reject_pending_checks(session, *side, "ALTER TABLE");
       // A new version waits for the transactions whose checks have yet to run.
-      if (side->oid != table->oid) co_await store_table_version(session, side, *side);
+      if (side->get_root_oid() != table->oid) co_await store_table_version(session, side, *side);
     }
     if (key.is_validated) co_await validate_rows(session, table_oid, key);
   }
@@ -191,7 +205,10 @@ Task<DescriptorPtr> drop_column_foreign_keys(SessionContext& session, Descriptor
   DescriptorPtr newest = table;
   for (const ForeignKey& key : table->foreign_keys) {
     if (absl::c_linear_search(key.columns, column_index)) {
-      newest = co_await replace_foreign_key(session, newest, key.name, std::nullopt);
+      const DescriptorPtr owner =
+          co_await lock_key_table(session, table->get_declaring_oid(key.partition_oid));
+      co_await replace_foreign_key(session, owner, key.name, std::nullopt);
+      newest = co_await lock_key_table(session, table->oid);
     }
   }
   co_return co_await drop_referencing_keys(
@@ -224,7 +241,9 @@ Task<> drop_table_foreign_keys(SessionContext& session, std::span<const Descript
         session, table, "table " + table->name, is_cascading,
         [&](const ReferencingKey& referencing) { return !oids.contains(referencing.table_oid); });
     for (const ForeignKey& key : table->foreign_keys) {
-      if (oids.contains(key.referenced_table_oid)) continue;
+      if (oids.contains(key.referenced_table_oid) ||
+          table->get_declaring_oid(key.partition_oid) != oid)
+        continue;
       co_await change_table(session, key.referenced_table_oid, [&](RelationDescriptor& changed) {
         std::erase_if(changed.referencing_keys,
                       [&](const auto& copy) { return copy.table_oid == oid; });
@@ -238,6 +257,11 @@ Task<> add_truncated_tables(SessionContext& session, std::vector<DescriptorPtr>&
   std::set<uint32_t> oids;
   std::erase_if(tables,
                 [&](const DescriptorPtr& table) { return !oids.insert(table->oid).second; });
+  for (const DescriptorPtr& table : tables) {
+    if (!table->partitioning) continue;
+    for (const Partition* partition : table->partitioning.list_subtree(table->oid))
+      oids.insert(partition->oid);
+  }
   for (size_t index = 0; index < tables.size(); ++index) {
     const DescriptorPtr table = tables[index];
     reject_pending_checks(session, *table, "TRUNCATE");

@@ -14,6 +14,8 @@ namespace tessera {
 // Also checks the existing rows, unless the key is NOT VALID.
 Task<DescriptorPtr> add_foreign_key(SessionContext& session, DescriptorPtr table,
                                     const ast::ForeignKeyConstraint& syntax);
+// Stores the copy of `key`, a key of the table `table_oid`, in the table that it references.
+Task<> add_referencing_key(SessionContext& session, uint32_t table_oid, const ForeignKey& key);
 // Drops the key called `name`, which must exist, or replaces it by `key`: the same key with another
 // name, timing or validity. Checks the existing rows if it becomes validated.
 Task<DescriptorPtr> replace_foreign_key(SessionContext& session, DescriptorPtr table,

@@ -1,5 +1,6 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 
+#include "catalog/publications.h"
 #include "catalog/routines.h"
 #include "coordinator/commands/ddl/routine_ddl.h"
 #include "coordinator/logical/publication_ddl.h"
@@ -17,6 +18,8 @@ SqlError make_undefined_object_error(const ast::ObjectName& object) {
       return {SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", name};
     case ast::ObjectKind::kPublication:
       return make_undefined_publication_error(name);
+    case ast::ObjectKind::kSubscription:
+      return {SqlState::kUndefinedObject, R"(subscription "{}" does not exist)", name};
     case ast::ObjectKind::kType:
     case ast::ObjectKind::kDomain:
       return {SqlState::kUndefinedObject, R"(type "{}" does not exist)", name};
@@ -32,6 +35,11 @@ Task<DescriptorPtr> lock_named_entry(SessionCatalog& catalog, const ast::ObjectN
   if (object.kind == ast::ObjectKind::kPublication)
     co_return co_await catalog.lock_entry(make_publication_key(catalog, object.name.name));
   CatalogKey key{.name = object.name.name};
+  if (object.kind == ast::ObjectKind::kSubscription) {
+    key.database_oid = catalog.get_database_oid();
+    key.name_qualifier = kSubscriptionQualifier;
+    co_return co_await catalog.lock_entry(std::move(key));
+  }
   if (object.kind == ast::ObjectKind::kSchema) {
     if (is_system_schema(key.name)) {
       throw SqlError(SqlState::kInsufficientPrivilege,
@@ -50,6 +58,7 @@ std::string_view get_kind_name(RelationKind kind) {
   using enum RelationKind;
   switch (kind) {
     case kTable:
+    case kPartition:
       return "table";
     case kSequence:
       return "sequence";
@@ -69,14 +78,22 @@ std::string_view get_kind_name(RelationKind kind) {
       return "role list";
     case kPublication:
       return "publication";
+    case kSubscription:
+      return "subscription";
   }
   throw SqlError(SqlState::kInternalError, "unknown relation kind {}", static_cast<int>(kind));
+}
+
+std::string_view get_kind_name(ast::ObjectKind kind) {
+  return kind == ast::ObjectKind::kMaterializedView ? "materialized view"
+                                                    : get_kind_name(convert_object_kind(kind));
 }
 
 RelationKind convert_object_kind(ast::ObjectKind kind) {
   using enum ast::ObjectKind;
   switch (kind) {
     case kTable:
+    case kMaterializedView:
       return RelationKind::kTable;
     case kSequence:
       return RelationKind::kSequence;
@@ -93,6 +110,8 @@ RelationKind convert_object_kind(ast::ObjectKind kind) {
       return RelationKind::kDatabase;
     case kPublication:
       return RelationKind::kPublication;
+    case kSubscription:
+      return RelationKind::kSubscription;
     case kRoutine:
     case kProcedure:
     case kFunction:
@@ -104,7 +123,9 @@ RelationKind convert_object_kind(ast::ObjectKind kind) {
 
 std::string describe_entry(const RelationDescriptor& entry) {
   if (entry.kind == RelationKind::kRoutine) return "function " + format_routine_signature(entry);
-  return fmt::format("{} {}", get_kind_name(entry.kind), quote_identifier(entry.name));
+  return fmt::format("{} {}",
+                     entry.is_materialized_view() ? "materialized view" : get_kind_name(entry.kind),
+                     quote_identifier(entry.name));
 }
 
 Task<DescriptorPtr> lock_object(SessionContext& session, const ast::ObjectName& object,
@@ -121,13 +142,22 @@ Task<DescriptorPtr> lock_object(SessionContext& session, const ast::ObjectName& 
     co_return nullptr;
   }
   const RelationKind kind = convert_object_kind(object.kind);
-  if (entry->kind != kind && (requires_kind || kind != RelationKind::kTable)) {
+  const bool has_kind =
+      entry->kind == kind &&
+      entry->is_materialized_view() == (object.kind == ast::ObjectKind::kMaterializedView);
+  if (!has_kind && (requires_kind || object.kind != ast::ObjectKind::kTable)) {
     throw SqlError(SqlState::kWrongObjectType, R"("{}" is not {} {})", entry->name,
-                   kind == RelationKind::kIndex ? "an" : "a", get_kind_name(kind));
+                   kind == RelationKind::kIndex ? "an" : "a", get_kind_name(object.kind));
   }
   if (object.kind == ast::ObjectKind::kDomain && !is_domain_type(entry->get_defined_type()))
     throw SqlError(SqlState::kWrongObjectType, R"("{}" is not a domain)", entry->name);
   co_return entry;
+}
+
+void reject_materialized_view(const RelationDescriptor& relation, std::string_view action) {
+  if (!relation.is_materialized_view()) return;
+  throw SqlError(SqlState::kWrongObjectType, "{} cannot be performed on {}", action,
+                 describe_entry(relation));
 }
 
 Task<DescriptorPtr> lock_index_table(SessionContext& session, const RelationDescriptor& index) {

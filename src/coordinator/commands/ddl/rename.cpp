@@ -1,6 +1,7 @@
 #include "coordinator/commands/ddl/rename.h"
 
 #include "catalog/object_dependencies.h"
+#include "catalog/row_expiry.h"
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/function_users.h"
@@ -97,6 +98,8 @@ Task<> rename_column(SessionContext& session, DescriptorPtr entry, std::string o
   RelationDescriptor changed = *entry;
   bind_trigger_fields(changed);
   changed.columns[*index].name = new_name;
+  if (const auto expiry = parse_row_expiry(*entry); expiry && expiry->column_index == *index)
+    changed.options[std::string(kExpiryColumnOption)] = new_name;
   co_await reject_rename_in_bodies(session, *entry);
   entry = co_await store_entry(session, entry, std::move(changed));
   co_await follow_type_rename(session, std::move(entry));

@@ -9,10 +9,13 @@
 #include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/enums.h"
 #include "coordinator/commands/ddl/extensions.h"
+#include "coordinator/commands/ddl/materialized_views.h"
 #include "coordinator/commands/ddl/namespaces.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/policy_ddl.h"
 #include "coordinator/commands/ddl/rename.h"
 #include "coordinator/commands/ddl/routine_ddl.h"
+#include "coordinator/commands/ddl/search_configurations.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_labels.h"
 #include "coordinator/commands/ddl/trigger_ddl.h"
@@ -20,8 +23,10 @@
 #include "coordinator/commands/roles/privilege_commands.h"
 #include "coordinator/commands/roles/revocation_blockers.h"
 #include "coordinator/commands/roles/role_commands.h"
+#include "coordinator/commands/roles/setting_commands.h"
 #include "coordinator/logical/publication_ddl.h"
 #include "coordinator/schema/access_control/query_authorization.h"
+#include "coordinator/subscriptions/subscription_ddl.h"
 
 namespace tessera {
 namespace {
@@ -83,6 +88,12 @@ class ChangeRunner {
   Task<std::string> operator()(const ast::DropTriggerStatement& statement) {
     return run_command("DROP TRIGGER", drop_trigger(session_, statement));
   }
+  Task<std::string> operator()(const ast::PolicyStatement& statement) {
+    constexpr const char* kTags[] = {"CREATE POLICY", "ALTER POLICY", "ALTER POLICY",
+                                     "DROP POLICY"};
+    return run_command(kTags[static_cast<size_t>(statement.action)],
+                       change_policy(session_, statement));
+  }
   Task<std::string> operator()(const ast::AlterEnumStatement& statement) {
     return run_command("ALTER TYPE", alter_enum(session_, statement));
   }
@@ -110,8 +121,12 @@ class ChangeRunner {
   Task<std::string> operator()(const ast::RenameRoleStatement& statement) {
     return run_command("ALTER ROLE", rename_role(session_, statement));
   }
-  Task<std::string> operator()(const ast::RoleSettingStatement& statement) {
-    return run_command("ALTER ROLE", change_role_default(session_, statement));
+  Task<std::string> operator()(const ast::StoredSettingStatement& statement) {
+    return run_command(std::string(statement.command_tag),
+                       change_stored_setting(session_, statement));
+  }
+  Task<std::string> operator()(const ast::AlterDatabaseStatement& statement) {
+    return run_command("ALTER DATABASE", alter_database(session_, statement));
   }
   Task<std::string> operator()(const ast::DropRoleStatement& statement) {
     return run_command("DROP ROLE", drop_roles(session_, statement), /*can_revoke=*/true);
@@ -128,6 +143,13 @@ class ChangeRunner {
     return run_command(is_new ? "CREATE PUBLICATION" : "ALTER PUBLICATION",
                        define_publication(session_, statement));
   }
+  Task<std::string> operator()(const ast::SubscriptionStatement& statement) {
+    using enum ast::SubscriptionStatement::Action;
+    return run_command(statement.action == kCreate ? "CREATE SUBSCRIPTION"
+                       : statement.action == kDrop ? "DROP SUBSCRIPTION"
+                                                   : "ALTER SUBSCRIPTION",
+                       change_subscription(session_, block_, statement));
+  }
   Task<std::string> operator()(const ast::CreateSchemaStatement& statement) {
     return run_command("CREATE SCHEMA", create_schema(session_, statement));
   }
@@ -135,6 +157,13 @@ class ChangeRunner {
     constexpr const char* kTags[] = {"CREATE EXTENSION", "DROP EXTENSION", "COMMENT"};
     return run_command(kTags[static_cast<size_t>(statement.action)],
                        change_extension(session_, statement));
+  }
+  Task<std::string> operator()(const ast::SearchConfigurationStatement& statement) {
+    using enum ast::SearchConfigurationStatement::Action;
+    return run_command(statement.action == kCreate ? "CREATE TEXT SEARCH CONFIGURATION"
+                       : statement.action == kDrop ? "DROP TEXT SEARCH CONFIGURATION"
+                                                   : "ALTER TEXT SEARCH CONFIGURATION",
+                       change_search_configuration(session_, statement));
   }
   Task<std::string> operator()(const ast::CreateDatabaseStatement& statement) {
     block_.reject_inside_block("CREATE DATABASE");
@@ -149,6 +178,15 @@ class ChangeRunner {
     co_await run_hiding_row_values(session_, run_create_table_as(statement, row_count));
     co_return row_count ? fmt::format("SELECT {}", *row_count) : "CREATE TABLE AS";
   }
+  Task<std::string> operator()(const ast::CreateMaterializedViewStatement& statement) {
+    session_.transaction.check_writable("CREATE MATERIALIZED VIEW");
+    const std::optional<uint64_t> row_count =
+        co_await create_materialized_view(session_, statement);
+    co_return row_count ? fmt::format("SELECT {}", *row_count) : "CREATE MATERIALIZED VIEW";
+  }
+  Task<std::string> operator()(const ast::RefreshStatement& statement) {
+    return run_command("REFRESH MATERIALIZED VIEW", refresh_materialized_view(session_, statement));
+  }
 
  private:
   Task<> run_create_table_as(const ast::CreateTableAsStatement& statement,
@@ -161,9 +199,7 @@ class ChangeRunner {
     if (kind == ast::ObjectKind::kAggregate) return fmt::format("{} AGGREGATE", verb);
     if (kind == ast::ObjectKind::kProcedure) return fmt::format("{} PROCEDURE", verb);
     if (kind == ast::ObjectKind::kDomain) return fmt::format("{} DOMAIN", verb);
-    return fmt::format(
-        "{} {}", verb,
-        absl::AsciiStrToUpper(std::string(get_kind_name(convert_object_kind(kind)))));
+    return fmt::format("{} {}", verb, absl::AsciiStrToUpper(std::string(get_kind_name(kind))));
   }
 
   Task<std::string> run_command(std::string tag, Task<> command, bool can_revoke = false) {

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_join.h>
 #include "catalog/entry_types.h"
+#include "catalog/partition_tables.h"
+#include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "sql/binder/collation.h"
@@ -121,7 +123,10 @@ Task<DescriptorPtr> open_like_source(SessionContext& session, const ast::TableNa
                      table->name);
     }
     co_await session.access.require_privilege(table, kSelectPrivilege);
-    co_return table;
+    if (!table->partitioning) co_return table;
+    const auto source = std::make_shared<RelationDescriptor>(omit_descendant_objects(*table));
+    for (IndexDescriptor& index : source->indexes) index.partition_oid = 0;
+    co_return source;
   }
   const auto lock = [&](DescriptorPtr type) {
     return retain_usable_type(session, std::move(type));
@@ -221,8 +226,8 @@ Task<> copy_like_details(SessionContext& session, const LikeSource& source,
     std::vector<std::string> used_names{table.name, table.primary_key_name};
     for (const IndexDescriptor& other : table.indexes) used_names.push_back(other.name);
     index.name = co_await session.catalog.choose_relation_name(
-        table.schema, table.name, absl::StrJoin(key_names, "_"),
-        index.is_constraint ? "key" : "idx", std::move(used_names));
+        table.schema, table.name, absl::StrJoin(key_names, "_"), get_name_suffix(index),
+        std::move(used_names));
     index.oid = co_await copy_comments(session, source, index.oid, table);
     index.state = IndexState::kValid;
     table.indexes.push_back(std::move(index));

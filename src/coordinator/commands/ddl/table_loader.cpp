@@ -47,7 +47,7 @@ Task<uint64_t> count_affected_rows(std::unique_ptr<StatementExecution> execution
 }
 
 bool can_load_indexes(std::span<const IndexDescriptor> indexes) {
-  return std::ranges::none_of(indexes, &IndexDescriptor::is_deferrable);
+  return std::ranges::none_of(indexes, &IndexDescriptor::is_verified_later);
 }
 
 void record_rewrite_origin(const RelationDescriptor& source, RelationDescriptor& copy) {

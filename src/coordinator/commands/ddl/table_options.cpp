@@ -2,6 +2,7 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include "catalog/row_expiry.h"
 #include "coordinator/state/setting_definitions.h"
 #include "sql/plan/speculative_update.h"
 
@@ -62,6 +63,9 @@ void validate_relation_option(std::string_view name, const std::string& value, R
     is_valid = parse_boolean_word(value).has_value();
   } else if (is_table && base_name == "vacuum_index_cleanup") {
     is_valid = absl::EqualsIgnoreCase(value, "auto") || parse_boolean_word(value).has_value();
+  } else if (is_table && is_expiry_option(name)) {
+    // parse_row_expiry needs the table's final columns.
+    is_valid = true;
   } else if (is_table && name == "fillfactor") {
     is_valid = absl::SimpleAtod(value, &number) && number >= 10 && number <= 100;
   } else if (is_table && is_numeric_option(base_name)) {

@@ -9,8 +9,8 @@ namespace tessera {
 
 void apply_column_option(const ast::Option& option, bool is_reset, uint32_t column_index,
                          RelationDescriptor& relation);
-// These options are stored and have no effect: they tune heap pages, vacuum and privileges, none of
-// which exist here.
+// Most of these options are stored and have no effect: they tune heap pages, vacuum and privileges,
+// none of which exist here.
 void apply_relation_options(std::span<const ast::Option> options, bool is_reset,
                             RelationDescriptor& relation);
 

@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 
+#include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/dropped_expression_log.h"
@@ -37,9 +38,9 @@ Task<> change_version(SessionContext& session, const RelationDescriptor& relatio
   if (old_version != kNoVersion) co_await session.access_share_locks.lock_table(relation);
   if (session.catalog.record_locked_relation(relation.id) && old_version != kNoVersion) {
     if (relation.persistence != RelationPersistence::kTemporary &&
-        !session.access_share_locks.has_announced_lock(relation.oid)) {
+        !session.access_share_locks.has_announced_lock(relation.get_root_oid())) {
       // Writers then wait before they evaluate anything: see TargetLocks.
-      co_await session.access_share_locks.announce_lock(make_writer_oid(relation.oid));
+      co_await session.access_share_locks.announce_lock(make_writer_oid(relation.get_root_oid()));
     }
     co_await change_table_storage(
         session, relation, {relation.id, old_version, old_version, mode, /*is_tentative=*/true});
@@ -181,6 +182,7 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
   // Both keep their name, which errors show.
   source.schema = "source";
   target.schema = "target";
+  target.definition = {};
   target.triggers.clear();
   // The caller checks these if values change.
   target.foreign_keys.clear();
@@ -197,9 +199,10 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
   const std::string alias = source.name == "other" ? "another" : "other";
   std::vector<std::string> names;
   std::vector<std::string> values;
-  for (uint32_t index = 0; index < source.columns.size(); ++index) {
+  for (uint32_t index = 0; index < target.columns.size(); ++index) {
     ColumnDescriptor& column = target.columns[index];
-    if (column.is_dropped) continue;
+    if (column.is_dropped || (index >= source.columns.size() && !new_values.contains(index)))
+      continue;
     column.default_expression.clear();
     column.identity = ColumnIdentity::kNone;
     column.is_generated = false;
@@ -356,6 +359,12 @@ void assign_relation_id(SessionContext& session, RelationDescriptor& relation) {
   relation.id = session.loop.id_allocator.allocate_unique_id();
   relation.version = kFirstVersion;
   relation.origin = {};
+  if (relation.partitioning) {
+    PartitionTree tree = relation.partitioning.get_tree();
+    tree.retired_rows.clear();
+    tree.attachment_id = 0;
+    relation.partitioning = Partitioning(std::move(tree));
+  }
   assign_index_ids(relation, [&] { return session.loop.id_allocator.allocate_unique_id(); });
 }
 
@@ -477,12 +486,17 @@ Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table) {
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
                                   RelationDescriptor changed, std::string_view action,
                                   ColumnValues new_values) {
+  reject_partition(*table, action);
   if (session.commands != nullptr) co_await session.commands->fill_stable_cursors();
   const SessionProgress::Scope progress(session.progress, "ALTER TABLE", table.get());
   session.progress.start_phase("waiting for writers");
   co_await lock_table_rows(session, *table, action);
   assign_relation_id(session, changed);
-  record_rewrite_origin(*table, changed);
+  // A change feed reads the earlier writes with the committed partition tree, which lacks the
+  // storage numbers that this transaction has assigned. Without an origin, it sends all rows again.
+  if (!table->partitioning || !session.catalog.has_changed_entry(*table) ||
+      !session.published_writes.has_written(*table))
+    record_rewrite_origin(*table, changed);
   changed.missing_values.clear();
   co_await bind_table_expressions(session, changed, table.get());
   RewriteRecord record{*table, changed, std::move(new_values)};

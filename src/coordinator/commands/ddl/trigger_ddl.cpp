@@ -27,8 +27,8 @@ void validate_trigger(const ast::CreateTriggerStatement& statement,
   };
   const auto has_type = [&](TriggerType bits) { return (statement.type & bits) != 0; };
   const bool is_view = relation.kind == RelationKind::kView;
-  reject_if(!is_view && relation.kind != RelationKind::kTable, kWrongObjectType,
-            "only tables and views can have triggers");
+  reject_if((!is_view && relation.kind != RelationKind::kTable) || relation.is_materialized_view(),
+            kWrongObjectType, "only tables and views can have triggers");
   reject_if(!is_view && has_type(kInsteadTrigger), kWrongObjectType,
             "tables cannot have INSTEAD OF triggers");
   reject_if(is_view && has_type(kRowTrigger) && !has_type(kInsteadTrigger), kWrongObjectType,
@@ -71,6 +71,33 @@ void remove_trigger(RelationDescriptor& relation, size_t index) {
   relation.triggers.erase(relation.triggers.begin() + static_cast<ptrdiff_t>(index));
 }
 
+// Returns its OID.
+Task<uint32_t> lock_trigger_function(SessionContext& session,
+                                     const ast::CreateTriggerStatement& statement,
+                                     const TriggerDescriptor& trigger) {
+  const ast::TableName& name = statement.function.name;
+  for (const uint32_t oid : {kTextVectorTriggerOid, kTextVectorColumnTriggerOid}) {
+    if (name.name != get_builtin_trigger_name(oid) ||
+        (!name.schema.empty() && name.schema != kSystemSchemaName))
+      continue;
+    if (!trigger.matches_type(kBeforeTrigger | kRowTrigger, kInsertEvent | kUpdateEvent) ||
+        (trigger.type & kDeleteEvent) != 0 || trigger.arguments.size() < 3) {
+      throw SqlError(SqlState::kInvalidObjectDefinition,
+                     "{} requires BEFORE INSERT or UPDATE, FOR EACH ROW, and at least 3 arguments",
+                     name.name);
+    }
+    co_return oid;
+  }
+  const DescriptorPtr function =
+      co_await lock_object(session, statement.function, /*requires_kind=*/true);
+  co_await session.access.require_privilege(function, kExecutePrivilege);
+  if (get_result_type(*function).id != TypeId::kTrigger) {
+    throw SqlError(SqlState::kInvalidObjectDefinition, "function {} must return type trigger",
+                   function->name);
+  }
+  co_return function->oid;
+}
+
 }  // namespace
 
 Task<> create_trigger(SessionContext& session, const ast::CreateTriggerStatement& statement) {
@@ -93,14 +120,7 @@ Task<> create_trigger(SessionContext& session, const ast::CreateTriggerStatement
       trigger.condition = define_trigger_condition(context, *condition, trigger.type, changed);
     });
   }
-  const DescriptorPtr function =
-      co_await lock_object(session, statement.function, /*requires_kind=*/true);
-  co_await session.access.require_privilege(function, kExecutePrivilege);
-  if (get_result_type(*function).id != TypeId::kTrigger) {
-    throw SqlError(SqlState::kInvalidObjectDefinition, "function {} must return type trigger",
-                   function->name);
-  }
-  trigger.function_oid = function->oid;
+  trigger.function_oid = co_await lock_trigger_function(session, statement, trigger);
   for (const std::string& name : statement.columns) {
     const std::optional<uint32_t> index = relation->find_column(name);
     if (!index) throw make_undefined_column_error(*relation, name);
@@ -154,15 +174,18 @@ Task<> set_trigger_mode(SessionContext& session, const ast::AlterAction& action,
     table.triggers[get_trigger_index(table, action.name)].firing_mode = action.firing_mode;
     co_return;
   }
-  for (TriggerDescriptor& trigger : table.triggers) trigger.firing_mode = action.firing_mode;
+  for (TriggerDescriptor& trigger : table.triggers) {
+    if (table.is_covered(trigger.partition_oid)) trigger.firing_mode = action.firing_mode;
+  }
   if (!action.is_cascading) co_return;
   const bool has_keys = !table.foreign_keys.empty() || !table.referencing_keys.empty();
   if (has_keys)
     (co_await session.access.load_rights()).require_superuser("enable or disable foreign keys");
   table.disabled_foreign_key_oids.clear();
   if (action.firing_mode != 'D') co_return;
-  for (const ForeignKey& key : table.foreign_keys)
-    table.disabled_foreign_key_oids.push_back(key.oid);
+  for (const ForeignKey& key : table.foreign_keys) {
+    if (table.is_covered(key.partition_oid)) table.disabled_foreign_key_oids.push_back(key.oid);
+  }
   for (const ReferencingKey& referencing : table.referencing_keys)
     table.disabled_foreign_key_oids.push_back(referencing.key.oid);
 }
@@ -174,7 +197,7 @@ void drop_dependent_triggers(RelationDescriptor& relation,
     if (!is_dependent(trigger)) continue;
     cascade.add_dependent(fmt::format("trigger {} on {}", trigger.name, describe_entry(relation)),
                           object);
-    remove_trigger(relation, get_trigger_index(relation, trigger.name));
+    std::erase(relation.triggers, trigger);
   }
 }
 

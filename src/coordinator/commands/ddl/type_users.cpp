@@ -138,7 +138,7 @@ class TypeUserUpdate {
 
   // Stored text has the names of fields, and literals with a fixed number of them.
   Task<> validate_expressions(const RelationDescriptor& user) {
-    if (user.kind == RelationKind::kView) throw make_error(user);
+    if (!user.get_view().query.empty()) throw make_error(user);
     const TypeId domain = user.get_defined_type();
     const RelationDescriptor table =
         is_domain_type(domain) ? make_domain_table(get_domain_definition(domain)) : user;

@@ -39,7 +39,9 @@ void check_replacement(const RelationDescriptor& old_view, const RelationDescrip
                      R"(cannot change name of view column "{}" to "{}")", old_column.name,
                      column.name);
     }
-    if (has_ascii_letters(column.type.collation) != has_ascii_letters(old_column.type.collation) &&
+    if ((has_ascii_letters(column.type.collation)
+             ? !has_ascii_letters(old_column.type.collation)
+             : make_implicit(column.type.collation) != make_implicit(old_column.type.collation)) &&
         column.type == old_column.type) {
       throw SqlError(SqlState::kInvalidTableDefinition,
                      R"(cannot change collation of view column "{}")", column.name);
@@ -76,15 +78,19 @@ Task<> replace_view(SessionContext& session, DescriptorPtr entry, RelationDescri
 
 }  // namespace
 
-Task<> create_view(SessionContext& session, const ast::CreateViewStatement& statement) {
-  const std::vector<ast::TableName>& names = statement.query->referenced_tables;
-  const bool is_temporary = co_await lock_query_objects(session, names) || statement.is_temporary;
-  const std::vector<DescriptorPtr> tables =
-      co_await session.catalog.find_tables(names, SessionCatalog::Source::kCatalog);
-  RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
-                                                      is_temporary ? 't' : 'p');
+Task<QuerySources> lock_query_sources(SessionContext& session,
+                                      std::span<const ast::TableName> names) {
+  QuerySources sources;
+  sources.has_temporary_relation = co_await lock_query_objects(session, names);
+  sources.entries = co_await session.catalog.find_tables(names, SessionCatalog::Source::kCatalog);
+  co_return sources;
+}
+
+Task<> bind_view_query(SessionContext& session, const ast::Statement& query, std::string_view text,
+                       std::span<const std::string> column_names, const QuerySources& sources,
+                       RelationDescriptor& view) {
   const bool is_restore = is_restore_session(session.settings);
-  const auto dumped_definition = detect_dumped_definition(session.settings, statement.text);
+  const auto dumped_definition = detect_dumped_definition(session.settings, text);
   co_await run_unauthorized_binding(
       session,
       [&](BindingContext context) {
@@ -93,10 +99,20 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
         // The view stores its query as text, and none of its columns is a record.
         RecordTypeReferences record_types;
         const RecordTypeScope type_scope(&record_types);
-        bind_view_definition(*statement.query, statement.column_names, context, view);
+        bind_view_definition(query, column_names, context, view);
       },
-      tables);
+      sources.entries);
   co_await resolve_relation_placeholders(session, view);
+}
+
+Task<> create_view(SessionContext& session, const ast::CreateViewStatement& statement) {
+  const QuerySources sources =
+      co_await lock_query_sources(session, statement.query->referenced_tables);
+  const bool is_temporary = statement.is_temporary || sources.has_temporary_relation;
+  RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
+                                                      is_temporary ? 't' : 'p');
+  co_await bind_view_query(session, *statement.query, statement.text, statement.column_names,
+                           sources, view);
   apply_relation_options(statement.options, /*is_reset=*/false, view);
   if (is_temporary && !statement.is_temporary) {
     session.send_notice(

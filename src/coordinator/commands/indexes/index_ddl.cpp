@@ -47,12 +47,14 @@ Task<> name_index(SessionContext& session, const RelationDescriptor& table,
   index.name = co_await session.catalog.choose_relation_name(
       table.schema, table.name,
       join_index_column_names(definition, session.create_binding_context({})),
-      index.is_constraint ? "key" : "idx", std::move(used_names));
+      get_name_suffix(index), std::move(used_names));
 }
 
 bool is_same_constraint(const IndexDescriptor& left, const IndexDescriptor& right) {
   return left.keys == right.keys && left.included_columns == right.included_columns &&
-         left.has_equal_nulls == right.has_equal_nulls && left.timing == right.timing;
+         left.has_equal_nulls == right.has_equal_nulls && left.timing == right.timing &&
+         left.is_exclusion == right.is_exclusion && left.is_gist == right.is_gist &&
+         left.predicate == right.predicate;
 }
 
 struct LockedIndex {
@@ -225,22 +227,23 @@ Task<DescriptorPtr> remove_table_index(SessionContext& session, DescriptorPtr ta
 Task<DescriptorPtr> add_unique_constraints(SessionContext& session, DescriptorPtr table,
                                            std::span<const ast::IndexDefinition> constraints,
                                            bool has_new_primary_key) {
-  std::vector<std::pair<IndexDescriptor, const ast::IndexDefinition*>> indexes;
+  std::vector<std::pair<NewIndex, const ast::IndexDefinition*>> indexes;
   for (const ast::IndexDefinition& definition : constraints) {
-    IndexDescriptor index =
-        bind_index_definition(definition, *table, session.create_binding_context({})).descriptor;
-    if (has_new_primary_key && is_same_constraint(index, make_primary_key_index(*table))) continue;
-    const auto earlier = absl::c_find_if(
-        indexes, [&](const auto& other) { return is_same_constraint(other.first, index); });
+    NewIndex index = bind_index_definition(definition, *table, session.create_binding_context({}));
+    if (has_new_primary_key && is_same_constraint(index.descriptor, make_primary_key_index(*table)))
+      continue;
+    const auto earlier = absl::c_find_if(indexes, [&](const auto& other) {
+      return is_same_constraint(other.first.descriptor, index.descriptor);
+    });
     if (earlier == indexes.end()) {
       indexes.emplace_back(std::move(index), &definition);
-    } else if (earlier->first.name.empty()) {
-      earlier->first.name = index.name;
+    } else if (earlier->first.descriptor.name.empty()) {
+      earlier->first.descriptor.name = index.descriptor.name;
     }
   }
   for (auto& [index, definition] : indexes) {
-    co_await name_index(session, *table, *definition, index);
-    table = co_await add_table_index(session, table, {std::move(index)});
+    co_await name_index(session, *table, *definition, index.descriptor);
+    table = co_await add_table_index(session, table, std::move(index));
   }
   co_return table;
 }
@@ -315,9 +318,10 @@ Task<> rebuild_indexes(SessionContext& session, TransactionBlock& block,
     const IndexDescriptor& index = locked.table->indexes[position];
     if (!statement.is_table && &index != locked.index) continue;
     if (statement.is_concurrent) {
-      if (index.is_deferrable()) {
-        throw SqlError(SqlState::kFeatureNotSupported,
-                       "REINDEX CONCURRENTLY of a deferrable constraint is not supported");
+      if (index.is_verified_later()) {
+        throw SqlError(
+            SqlState::kFeatureNotSupported,
+            "REINDEX CONCURRENTLY of a deferrable or exclusion constraint is not supported");
       }
       co_await rebuild_index_concurrently(session, table, index);
     } else {

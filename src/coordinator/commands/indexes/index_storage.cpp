@@ -6,6 +6,8 @@
 
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/indexes/online_changes.h"
+#include "coordinator/commands/partitions/partition_ddl.h"
+#include "coordinator/commands/partitions/retired_rows.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "sql/binder/index_definition.h"
 #include "sql/executor/index/index_entries.h"
@@ -58,6 +60,7 @@ Task<BoundIndex> bind_built_index(SessionContext& session, const RelationDescrip
   co_return std::move(index).value();
 }
 
+// Returns the number of entries.
 Task<int64_t> compare_entries(SessionContext& session, DescriptorPtr table, IndexList indexes) {
   const std::vector<Row> rows = co_await read_task_results(
       session, plan_whole_table_task({TaskKind::kCheck, indexes}, table));
@@ -164,7 +167,10 @@ class Backfill {
 }  // namespace
 
 void check_index_count(const RelationDescriptor& table) {
-  if (table.indexes.size() < kMaxIndexCount) return;
+  const auto is_covered = [&](const IndexDescriptor& index) {
+    return table.is_covered(index.partition_oid);
+  };
+  if (std::cmp_less(std::ranges::count_if(table.indexes, is_covered), kMaxIndexCount)) return;
   throw SqlError(SqlState::kProgramLimitExceeded, "tables can have at most {} indexes",
                  kMaxIndexCount);
 }
@@ -200,6 +206,9 @@ Task<> backfill_index(SessionContext& session, DescriptorPtr table, uint32_t pos
 }
 
 Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
+  // An index has entries for all partitions, and can have some for the rows of former ones.
+  if (table->is_partition() || !table->partitioning.get_tree().retired_rows.empty())
+    table = co_await delete_retired_rows(session, co_await lock_root_table(session, *table));
   for (const IndexDescriptor& index : table->indexes) require_current_entries(index);
   IndexList indexes;
   co_await run_binding(session, [&](const BindingContext& context) {
@@ -209,7 +218,13 @@ Task<int64_t> check_indexes(SessionContext& session, DescriptorPtr table) {
     return index.descriptor.state != IndexState::kValid ||
            (index.is_primary_key() && !index.is_global);
   });
-  co_return co_await compare_entries(session, table, std::move(indexes));
+  const auto inverted_indexes = std::ranges::partition(
+      indexes, [](const BoundIndex& index) { return !index.descriptor.is_inverted; });
+  int64_t total_count =
+      co_await compare_entries(session, table, {indexes.begin(), inverted_indexes.begin()});
+  for (const BoundIndex& index : inverted_indexes)
+    total_count += co_await compare_entries(session, table, {index});
+  co_return total_count;
 }
 
 Task<> check_index(SessionContext& session, DescriptorPtr table, uint32_t position) {

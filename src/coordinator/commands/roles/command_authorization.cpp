@@ -104,6 +104,9 @@ class CommandAuthorizer {
   Task<> operator()(const ast::DropTriggerStatement& statement) {
     co_await check_ownership(statement.table);
   }
+  Task<> operator()(const ast::PolicyStatement& statement) {
+    co_await check_ownership(statement.table);
+  }
   Task<> operator()(const ast::AlterEnumStatement& statement) {
     co_await check_ownership(statement.object);
   }
@@ -117,12 +120,17 @@ class CommandAuthorizer {
     return check_creation(ast::ObjectKind::kSchema);
   }
   Task<> operator()(const ast::PublicationStatement& statement) {
-    for (const ast::TableName& name : statement.tables) co_await check_schema_usage(name);
+    for (const ast::PublishedTable& table : statement.tables)
+      co_await check_schema_usage(table.name);
     if (statement.action == ast::PublicationStatement::Action::kCreate) {
       co_await check_creation(ast::ObjectKind::kSchema);
     } else {
       co_await check_ownership(statement.get_object());
     }
+  }
+  Task<> operator()(const ast::SubscriptionStatement& /*statement*/) {
+    rights_.require_superuser("manage subscriptions");
+    co_return;
   }
   // As for PostgreSQL's trusted extensions, creation needs CREATE on the database.
   // change_extension checks the ownership for the other actions.
@@ -133,6 +141,8 @@ class CommandAuthorizer {
   Task<> operator()(const ast::CreateDatabaseStatement& /*statement*/) {
     return check_creation(ast::ObjectKind::kDatabase);
   }
+  // change_search_configuration checks the privileges.
+  Task<> operator()(const ast::SearchConfigurationStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateEnumStatement& /*statement*/) { return check_type_memory(); }
   Task<> operator()(const ast::CreateDomainStatement& /*statement*/) { return check_type_memory(); }
   Task<> operator()(const ast::CreateCompositeStatement& /*statement*/) {
@@ -144,6 +154,10 @@ class CommandAuthorizer {
   }
   Task<> operator()(const ast::CreateViewStatement& /*statement*/) { co_return; }
   Task<> operator()(const ast::CreateTableAsStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::CreateMaterializedViewStatement& /*statement*/) { co_return; }
+  Task<> operator()(const ast::RefreshStatement& statement) {
+    co_await check_ownership({.name = statement.name});
+  }
   Task<> operator()(const ast::AccessChangeStatement& /*statement*/) { co_return; }
 
  private:
@@ -222,8 +236,13 @@ class CommandAuthorizer {
   Task<> check_references(const ast::TableConstraints& constraints) {
     for (const ast::ForeignKeyConstraint& key : constraints.foreign_keys) {
       const ast::ObjectName object{.name = key.referenced_table};
-      if (const DescriptorPtr table = co_await lock_owned_entry(object))
-        rights_.require_privilege(*table, kReferencesPrivilege);
+      const DescriptorPtr table = co_await lock_owned_entry(object);
+      if (!table) continue;
+      std::vector<uint32_t> columns;
+      for (const std::string& name : key.referenced_columns)
+        columns.push_back(table->find_column(name).value_or(UINT32_MAX));
+      if (columns.empty()) columns.assign(table->primary_key.begin(), table->primary_key.end());
+      rights_.require_column_privilege(*table, kReferencesPrivilege, columns);
     }
   }
 
@@ -255,7 +274,7 @@ Task<> authorize_command(SessionContext& session, const ast::Statement& statemen
   if (std::holds_alternative<ast::CloseStatement>(statement.node) ||
       std::holds_alternative<ast::DeallocateStatement>(statement.node) ||
       std::holds_alternative<ast::DiscardStatement>(statement.node) ||
-      std::holds_alternative<ast::UnlistenStatement>(statement.node)) {
+      std::holds_alternative<ast::NotificationStatement>(statement.node)) {
     co_return;
   }
   const RoleRights rights = co_await session.access.load_rights();

@@ -2,17 +2,21 @@
 
 #include <absl/strings/ascii.h>
 
+#include <map>
 #include <set>
 
 #include "catalog/object_dependencies.h"
+#include "catalog/partition_tables.h"
 #include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/extensions.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/policy_ddl.h"
 #include "coordinator/commands/ddl/routine_ddl.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/roles/command_authorization.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/installed_extension.h"
+#include "sql/functions/registry.h"
 
 namespace tessera {
 namespace {
@@ -52,7 +56,8 @@ ast::ObjectName make_object_name(ast::ObjectKind kind, const RelationDescriptor&
 Task<std::vector<ast::ObjectName>> list_granted_objects(SessionContext& session,
                                                         const ast::GrantStatement& statement) {
   if (!statement.is_for_schemas) co_return statement.objects;
-  const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
+  std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
+  project_listed_partitions(entries);
   std::vector<ast::ObjectName> names;
   for (const ast::ObjectName& object : statement.objects) {
     const ast::TableName& schema = object.name;
@@ -75,8 +80,12 @@ Task<std::vector<ast::ObjectName>> list_granted_objects(SessionContext& session,
 }
 
 // A cycle of grant options would survive the revocation of its source.
-void reject_circular_grant(Acl acl, const AclItem& grant, uint32_t owner_oid) {
-  if (grant.grantor_oid == owner_oid) return;
+// For a column, `relation_acl` has the options on its relation.
+void reject_circular_grant(Acl acl, const AclItem& grant, uint32_t owner_oid,
+                           const Acl& relation_acl) {
+  if (grant.grantor_oid == owner_oid ||
+      (grant.grant_options & ~get_grant_options(relation_acl, grant.grantor_oid)) == 0)
+    return;
   for (const AclItem& item : Acl(acl)) {
     if (item.grantee_oid == grant.grantee_oid)
       remove_from_acl(acl, item, owner_oid, /*is_cascading=*/true);
@@ -86,7 +95,22 @@ void reject_circular_grant(Acl acl, const AclItem& grant, uint32_t owner_oid) {
                  "grant options cannot be granted back to your own grantor");
 }
 
-// Returns the grantor and the privileges that it may change, and warns about the others.
+// Returns the grantor and the part of `requested` that it may change, and warns about the rest.
+AclItem choose_grant(SessionContext& session, const ast::GrantStatement& statement,
+                     const RoleRights& rights, const RelationDescriptor& entry,
+                     Privileges requested, bool is_all) {
+  const AclItem grant = rights.choose_grantor(entry, requested);
+  if (grant.privileges == 0) rights.require_privilege(entry, get_all_privileges(entry.kind));
+  if (grant.privileges == 0 || (grant.privileges != requested && !is_all)) {
+    session.send_notice(NoticeSeverity::kWarning,
+                        {statement.is_revoke ? kPrivilegeNotRevoked : kPrivilegeNotGranted,
+                         R"({} privileges {} for "{}")", grant.privileges == 0 ? "no" : "not all",
+                         statement.is_revoke ? "could be revoked" : "were granted", entry.name});
+  }
+  return grant;
+}
+
+// The same for the privileges of `statement` on the whole of `entry`.
 AclItem restrict_grant(SessionContext& session, const ast::GrantStatement& statement,
                        const RoleRights& rights, const RelationDescriptor& entry) {
   if (entry.kind == RelationKind::kIndex)
@@ -103,19 +127,12 @@ AclItem restrict_grant(SessionContext& session, const ast::GrantStatement& state
          R"(sequence "{}" only supports USAGE, SELECT, and UPDATE privileges)", entry.name});
     requested &= all_privileges;
   }
-  const AclItem grant = rights.choose_grantor(entry, requested);
-  if (grant.privileges == 0) rights.require_privilege(entry, all_privileges);
-  if (grant.privileges == 0 || (grant.privileges != requested && !statement.privileges.empty())) {
-    session.send_notice(NoticeSeverity::kWarning,
-                        {statement.is_revoke ? kPrivilegeNotRevoked : kPrivilegeNotGranted,
-                         R"({} privileges {} for "{}")", grant.privileges == 0 ? "no" : "not all",
-                         statement.is_revoke ? "could be revoked" : "were granted", entry.name});
-  }
-  return grant;
+  return choose_grant(session, statement, rights, entry, requested,
+                      /*is_all=*/statement.privileges.empty());
 }
 
 void apply_grant(const ast::GrantStatement& statement, AclItem grant, uint32_t owner_oid,
-                 const RoleDirectory& roles, Acl& acl) {
+                 const RoleDirectory& roles, Acl& acl, const Acl& relation_acl) {
   if (statement.is_revoke || statement.has_grant_option) grant.grant_options = grant.privileges;
   if (statement.is_revoke) {
     if (statement.has_grant_option) grant.privileges = 0;
@@ -124,9 +141,42 @@ void apply_grant(const ast::GrantStatement& statement, AclItem grant, uint32_t o
   if (statement.has_grant_option) {
     if (grant.grantee_oid == kPublicRoleOid)
       throw SqlError(kInvalidGrantOperation, "grant options can only be granted to roles");
-    reject_circular_grant(acl, grant, owner_oid);
+    reject_circular_grant(acl, grant, owner_oid, relation_acl);
   }
   if (grant.privileges != 0) add_to_acl(acl, grant);
+}
+
+// Returns the column privileges of `statement`, by the index of each column of `entry`.
+std::map<uint32_t, Privileges> resolve_column_privileges(const ast::GrantStatement& statement,
+                                                         const RelationDescriptor& entry) {
+  std::map<uint32_t, Privileges> result;
+  for (const auto& [name, columns] : statement.column_privileges) {
+    if (statement.kind != ast::ObjectKind::kTable ||
+        (entry.kind != RelationKind::kTable && entry.kind != RelationKind::kView))
+      throw SqlError(kInvalidGrantOperation, "column privileges are only valid for relations");
+    const Privileges privileges = name.empty() ? kColumnPrivileges : find_privilege(name);
+    if (privileges == 0)
+      throw SqlError(SqlState::kSyntaxError, R"(unrecognized privilege type "{}")", name);
+    if ((privileges & ~kColumnPrivileges) != 0) {
+      throw SqlError(kInvalidGrantOperation, "invalid privilege type {} for column",
+                     absl::AsciiStrToUpper(name));
+    }
+    for (const std::string& column : columns) {
+      const std::optional<uint32_t> index = entry.find_column(column);
+      if (!index) throw make_undefined_column_error(entry, column);
+      result[*index] |= privileges;
+    }
+  }
+  return result;
+}
+
+// PUBLIC can call every built-in function, and that cannot be revoked.
+bool is_redundant_grant(const ast::GrantStatement& statement, const ast::ObjectName& object) {
+  return !statement.is_revoke && !statement.has_grant_option &&
+         statement.column_privileges.empty() && object.routine && object.routine->oid == 0 &&
+         object.kind != ast::ObjectKind::kProcedure &&
+         (object.name.schema.empty() || object.name.schema == kSystemSchemaName) &&
+         !get_function_overloads(object.name.name).empty();
 }
 
 // The new owner must be able to create the publication.
@@ -199,7 +249,9 @@ Task<> reassign_extensions(SessionContext& session, CatalogKey schema_key, uint3
   RelationDescriptor changed = *schema;
   for (const std::string& name : list_owned_extensions(*schema, old_owner_oid)) {
     std::string& text = changed.options.at(name);
-    text = encode_extension({decode_extension(text).oid, new_owner_oid});
+    InstalledExtension extension = decode_extension(text);
+    extension.owner_oid = new_owner_oid;
+    text = encode_extension(extension);
   }
   if (changed.options != schema->options)
     co_await session.access.replace_privileges(*schema, std::move(changed));
@@ -229,21 +281,33 @@ Task<> drop_objects_of_roles(SessionContext& session, const ast::DropOwnedStatem
   std::vector<DescriptorPtr> schemas;
   ast::ExtensionStatement extension_drop{.action = ast::ExtensionStatement::Action::kDrop,
                                          .is_cascading = statement.is_cascading};
-  for (const DescriptorPtr& entry : entries) {
+  for (DescriptorPtr entry : entries) {
+    entry = co_await remove_policy_roles(session, entry, oids);
     for (const uint32_t oid : oids)
       std::ranges::copy(list_owned_extensions(*entry, oid),
                         std::back_inserter(extension_drop.names));
     if (oids.contains(entry->owner_oid)) {
-      if (entry->kind == RelationKind::kDatabase || is_owned_sequence(*entry)) continue;
+      if (entry->kind == RelationKind::kDatabase || entry->kind == RelationKind::kSubscription ||
+          is_owned_sequence(*entry))
+        continue;
       (entry->kind == RelationKind::kSchema ? schemas : objects).push_back(entry);
       continue;
     }
     RelationDescriptor changed = *entry;
-    Acl& acl = changed.acl.emplace(get_acl(*entry));
-    for (const AclItem& item : get_acl(*entry)) {
+    std::erase_if(changed.options, [&](const auto& option) {
+      return entry->kind == RelationKind::kSchema && is_search_configuration_key(option.first) &&
+             oids.contains(decode_extension(option.second).owner_oid);
+    });
+    std::vector<std::pair<Acl*, AclItem>> items;
+    for (const AclItem& item : changed.acl.emplace(get_acl(*entry)))
+      items.emplace_back(&*changed.acl, item);
+    for (ColumnDescriptor& column : changed.columns) {
+      for (const AclItem& item : column.acl) items.emplace_back(&column.acl, item);
+    }
+    for (const auto& [acl, item] : items) {
       if (!oids.contains(item.grantee_oid)) continue;
       if (rights.has_rights_of(item.grantor_oid) || rights.has_rights_of(get_owner_oid(*entry))) {
-        remove_from_acl(acl, item, get_owner_oid(*entry), /*is_cascading=*/true);
+        remove_from_acl(*acl, item, get_owner_oid(*entry), /*is_cascading=*/true);
       } else {
         session.send_notice(
             NoticeSeverity::kWarning,
@@ -254,6 +318,7 @@ Task<> drop_objects_of_roles(SessionContext& session, const ast::DropOwnedStatem
   }
   DropCascade cascade(statement.is_cascading);
   co_await drop_entries(session, std::move(objects), cascade);
+  std::erase_if(extension_drop.names, is_search_configuration_key);
   if (!extension_drop.names.empty()) co_await change_extension(session, extension_drop);
   co_await drop_entries(session, std::move(schemas), cascade);
   cascade.send_notice(session);
@@ -288,13 +353,31 @@ Task<> change_privileges(SessionContext& session, const ast::GrantStatement& sta
     }
     if (!name.schema.empty())
       co_await session.access.require_schema_privilege(name.schema, kUsagePrivilege);
+    if (is_redundant_grant(statement, object) &&
+        !co_await lock_named_routine(session.catalog, object)) {
+      parse_privileges(statement);
+      continue;
+    }
     const DescriptorPtr entry = co_await lock_object(session, object, /*requires_kind=*/false);
-    AclItem grant = restrict_grant(session, statement, rights, *entry);
     RelationDescriptor changed = *entry;
-    Acl& acl = changed.acl.emplace(get_acl(*entry));
-    for (const uint32_t grantee_oid : grantee_oids) {
-      grant.grantee_oid = grantee_oid;
-      apply_grant(statement, grant, get_owner_oid(*entry), *roles, acl);
+    const auto apply_to_grantees = [&](AclItem grant, Acl& acl, const Acl& relation_acl = {}) {
+      for (const uint32_t grantee_oid : grantee_oids) {
+        grant.grantee_oid = grantee_oid;
+        apply_grant(statement, grant, get_owner_oid(*entry), *roles, acl, relation_acl);
+      }
+    };
+    if (!statement.privileges.empty() || statement.column_privileges.empty()) {
+      const AclItem grant = restrict_grant(session, statement, rights, *entry);
+      apply_to_grantees(grant, changed.acl.emplace(get_acl(*entry)));
+      for (ColumnDescriptor& column : changed.columns) {
+        if (statement.is_revoke) apply_to_grantees(grant, column.acl);
+      }
+    }
+    for (const auto [index, privileges] : resolve_column_privileges(statement, *entry)) {
+      ColumnDescriptor& column = changed.columns[index];
+      apply_to_grantees(choose_grant(session, statement, rights, make_column_entry(*entry, column),
+                                     privileges, /*is_all=*/privileges == kColumnPrivileges),
+                        column.acl, get_acl(*entry));
     }
     co_await session.access.replace_privileges(*entry, std::move(changed));
   }
@@ -314,6 +397,8 @@ Task<> change_owner(SessionContext& session, const ast::AlterStatement& statemen
       continue;
     }
     if (owner_oid == get_owner_oid(*entry)) continue;
+    if (entry->kind == RelationKind::kSubscription)
+      (co_await session.access.load_rights(owner_oid)).require_superuser("own a subscription");
     if (is_owned_sequence(*entry)) {
       throw SqlError(SqlState::kFeatureNotSupported, R"(cannot change owner of sequence "{}")",
                      entry->name)

@@ -65,8 +65,7 @@ Task<std::set<uint32_t>> list_administrators(SessionContext& session, const Role
     for (const DescriptorPtr& entry : entries) {
       if (!is_permanent_object(*entry)) continue;
       oids.insert(get_owner_oid(*entry));
-      if (!entry->acl) continue;
-      for (const AclItem& item : *entry->acl) {
+      for (const AclItem& item : list_acl_items(*entry)) {
         if (item.grant_options != 0) oids.insert(item.grantee_oid);
       }
     }

@@ -4,6 +4,7 @@
 
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/roles/role_editor.h"
+#include "coordinator/commands/roles/setting_commands.h"
 #include "coordinator/schema/catalog/installed_extension.h"
 #include "coordinator/state/session_identity.h"
 
@@ -24,36 +25,6 @@ constexpr Attribute kAttributes[] = {{"superuser", &Role::set_is_superuser, true
                                      {"createrole", &Role::set_can_create_roles},
                                      {"createdb", &Role::set_can_create_databases},
                                      {"canlogin", &Role::set_can_log_in}};
-
-// The bootstrap role logs in without the catalog, so the catalog cannot define it.
-void require_alterable_role(const Role& role) {
-  reject_reserved_role_name(role.name());
-  if (role.oid() != kBootstrapRoleOid) return;
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 R"(altering the bootstrap role "{}" is not supported)", role.name())
-      .with_hint(
-          "To change its password, edit each coordinator's password file and restart the "
-          "coordinator.");
-}
-
-// Every role can change its own password and settings.
-Role& get_altered_role(RoleEditor& editor, std::string_view name, bool is_self_service) {
-  Role& role = editor.get_role(name);
-  if (!is_self_service || role.oid() != editor.get_actor().oid())
-    editor.require_authority(role, "alter");
-  editor.mark_altered(role);
-  return role;
-}
-
-// All roles share one catalog entry, which self-service changes must not fill.
-void check_stored_size(RoleEditor& editor, const Role& role, std::string_view field_name,
-                       size_t size) {
-  constexpr size_t kMaxSize = 8192;
-  if (size <= kMaxSize || editor.get_actor().is_superuser()) return;
-  throw SqlError(SqlState::kProgramLimitExceeded,
-                 R"(the {} of role "{}" would take {} bytes, but the limit is {})", field_name,
-                 role.name(), size, kMaxSize);
-}
 
 void revoke_logins(Role& role) {
   role.set_login_revocation_count(role.login_revocation_count() + 1);
@@ -103,21 +74,26 @@ Task<> apply_option(SessionContext& session, RoleEditor& editor,
     if (option.name == "canlogin" && !role.can_log_in()) revoke_logins(role);
   } else if (option.name == "password") {
     role.set_scram_verifier(co_await encode_password(session, value));
-    check_stored_size(editor, role, "password verifier", role.scram_verifier().size());
+    check_stored_size(editor, fmt::format(R"(password verifier of role "{}")", role.name()),
+                      role.scram_verifier().size());
   } else if (option.name == "validUntil") {
     if (has_expired_password(session.loop, role)) revoke_logins(role);
     role.set_password_expiry_time(
         parse_text_value(value, TypeId::kTimestamptz, session.transaction.get_format_context())
             .get_integer());
-  } else if (option.name != "connectionlimit" || value != "-1") {
-    throw SqlError(SqlState::kFeatureNotSupported, "{} of a role is not supported",
-                   option.name == "sysid" ? "SYSID" : "CONNECTION LIMIT");
+  } else if (option.name == "connectionlimit") {
+    role.clear_connection_limit();
+    if (const auto limit = parse_connection_limit(session, option))
+      role.set_connection_limit(*limit);
+  } else {
+    throw SqlError(SqlState::kFeatureNotSupported, "SYSID of a role is not supported");
   }
 }
 
 std::string describe_dependency(const RelationDescriptor& entry, uint32_t role_oid) {
   const std::vector<std::string> extension_names = list_owned_extensions(entry, role_oid);
-  if (!extension_names.empty()) return "owner of extension " + extension_names.front();
+  if (!extension_names.empty())
+    return "owner of " + describe_schema_option(extension_names.front());
   return (entry.owner_oid == role_oid ? "owner of " : "privileges for ") + describe_entry(entry);
 }
 
@@ -177,46 +153,6 @@ Task<> apply_role_name(SessionContext& session, RoleEditor& editor,
   co_return;
 }
 
-Task<> apply_role_default(SessionContext& session, RoleEditor& editor,
-                          const ast::RoleSettingStatement& statement) {
-  using enum ast::SetStatement::Kind;
-  Role& role = get_altered_role(editor, statement.role, /*is_self_service=*/true);
-  require_alterable_role(role);
-  const ast::SetStatement& change = statement.setting;
-  if (is_role_setting(change.name)) {
-    throw SqlError(SqlState::kFeatureNotSupported, R"(a role's default for "{}" is not supported)",
-                   change.name);
-  }
-  const SettingDefinition* definition = find_setting_definition(change.name);
-  const std::string name(definition == nullptr ? change.name : definition->name);
-  const bool is_superuser = editor.get_actor().is_superuser();
-  if (definition != nullptr) authorize_setting_change(*definition, is_superuser);
-  if (definition != nullptr && (definition->flags & SettingDefinition::kRoleLimit) != 0 &&
-      !is_superuser) {
-    throw SqlError(SqlState::kInsufficientPrivilege,
-                   R"(permission denied to change a role's parameter "{}")", name);
-  }
-  auto& settings = *role.mutable_settings();
-  const auto is_replaced = [&](const Role::Setting& setting) {
-    if (change.kind != kResetAll) return setting.name() == name;
-    const SettingDefinition* stored = find_setting_definition(setting.name());
-    return is_superuser || stored == nullptr ||
-           (stored->flags & (SettingDefinition::kSuperuser | SettingDefinition::kRoleLimit)) == 0;
-  };
-  settings.erase(std::remove_if(settings.begin(), settings.end(), is_replaced), settings.end());
-  if (change.kind == kSetValue) {
-    SessionSettings validated(session.loop.default_settings, {});
-    validated.apply_statement(change);
-    Role::Setting& setting = *settings.Add();
-    setting.set_name(name);
-    setting.set_value(validated.get_setting(name));
-    size_t total_size = 0;
-    for (const Role::Setting& stored : settings) total_size += stored.ByteSizeLong();
-    check_stored_size(editor, role, "settings", total_size);
-  }
-  co_return;
-}
-
 Task<> apply_role_drop(SessionContext& session, RoleEditor& editor,
                        const ast::DropRoleStatement& statement) {
   editor.require_authority(Role(), "drop");
@@ -268,11 +204,6 @@ Task<> define_role(SessionContext& session, const ast::DefineRoleStatement& stat
 Task<> rename_role(SessionContext& session, const ast::RenameRoleStatement& statement) {
   co_await RoleEditor::edit_roles(
       session, [&](RoleEditor& editor) { return apply_role_name(session, editor, statement); });
-}
-
-Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatement& statement) {
-  co_await RoleEditor::edit_roles(
-      session, [&](RoleEditor& editor) { return apply_role_default(session, editor, statement); });
 }
 
 Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& statement) {

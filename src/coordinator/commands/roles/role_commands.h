@@ -8,7 +8,6 @@ namespace tessera {
 
 Task<> define_role(SessionContext& session, const ast::DefineRoleStatement& statement);
 Task<> rename_role(SessionContext& session, const ast::RenameRoleStatement& statement);
-Task<> change_role_default(SessionContext& session, const ast::RoleSettingStatement& statement);
 Task<> drop_roles(SessionContext& session, const ast::DropRoleStatement& statement);
 Task<> change_memberships(SessionContext& session, const ast::GrantRoleStatement& statement);
 

@@ -23,6 +23,31 @@ void reject_reserved_role_name(std::string_view name) {
     throw SqlError(SqlState::kReservedName, R"(role name "{}" is reserved)", name);
 }
 
+void require_alterable_role(const proto::Role& role) {
+  reject_reserved_role_name(role.name());
+  if (role.oid() != kBootstrapRoleOid) return;
+  throw SqlError(SqlState::kFeatureNotSupported,
+                 R"(altering the bootstrap role "{}" is not supported)", role.name())
+      .with_hint(
+          "To change its password, edit each coordinator's password file and restart the "
+          "coordinator.");
+}
+
+proto::Role& get_altered_role(RoleEditor& editor, std::string_view name, bool is_self_service) {
+  proto::Role& role = editor.get_role(name);
+  if (!is_self_service || role.oid() != editor.get_actor().oid())
+    editor.require_authority(role, "alter");
+  editor.mark_altered(role);
+  return role;
+}
+
+void check_stored_size(const RoleEditor& editor, std::string_view description, size_t size) {
+  constexpr size_t kMaxSize = 8192;
+  if (size <= kMaxSize || editor.get_actor().is_superuser()) return;
+  throw SqlError(SqlState::kProgramLimitExceeded, "the {} would take {} bytes, but the limit is {}",
+                 description, size, kMaxSize);
+}
+
 Task<> RoleEditor::edit_roles(SessionContext& session,
                               absl::FunctionRef<Task<>(RoleEditor&)> edit) {
   // The roles are read in other transactions.
@@ -63,6 +88,8 @@ std::map<uint32_t, LockMode> RoleEditor::list_locks(const Changes& changes) cons
     locks[get_role_change_lock_id(member_oid)] = LockMode::kRowShare;
     locks[get_membership_lock_id(key)] = LockMode::kExclusive;
   }
+  for (const auto& [key, versions] : list_scope_changes(original_->get_list(), list_))
+    locks[get_scope_lock_id(key)] = LockMode::kExclusive;
   for (const auto& [old_role, new_role] : changes) {
     if (old_role != nullptr) {
       locks[get_role_change_lock_id(old_role->oid())] =
@@ -75,7 +102,8 @@ std::map<uint32_t, LockMode> RoleEditor::list_locks(const Changes& changes) cons
 }
 
 void RoleEditor::record_changes(const Changes& changes) const {
-  if (changes.empty() && changed_memberships_.empty()) return;
+  const ScopeChanges scope_changes = list_scope_changes(original_->get_list(), list_);
+  if (changes.empty() && changed_memberships_.empty() && scope_changes.empty()) return;
   proto::RoleChanges all_changes = session_.access.get_role_changes();
   for (const auto& [old_role, new_role] : changes)
     record_role_change(all_changes, old_role, new_role);
@@ -84,6 +112,7 @@ void RoleEditor::record_changes(const Changes& changes) const {
     record_membership_change(all_changes, key, find_membership(*original_, key),
                              find_membership(edited, key));
   }
+  record_scope_changes(all_changes, scope_changes);
   session_.access.set_role_changes(std::move(all_changes));
 }
 
@@ -149,6 +178,22 @@ void RoleEditor::set_name(proto::Role& role, const std::string& name) const {
   if (has_role(name))
     throw SqlError(SqlState::kDuplicateObject, R"(role "{}" already exists)", name);
   role.set_name(name);
+}
+
+proto::SettingScope& RoleEditor::open_scope(uint32_t database_oid, uint32_t role_oid) {
+  for (proto::SettingScope& scope : *list_.mutable_scopes()) {
+    if (scope.database_oid() == database_oid && scope.role_oid() == role_oid) return scope;
+  }
+  proto::SettingScope& scope = *list_.add_scopes();
+  scope.set_database_oid(database_oid);
+  scope.set_role_oid(role_oid);
+  return scope;
+}
+
+void RoleEditor::remove_database_scopes(uint32_t database_oid) {
+  auto& scopes = *list_.mutable_scopes();
+  const auto is_removed = [&](const auto& scope) { return scope.database_oid() == database_oid; };
+  scopes.erase(std::remove_if(scopes.begin(), scopes.end(), is_removed), scopes.end());
 }
 
 void RoleEditor::remove_role(uint32_t oid) { list_.mutable_roles()->erase(find_role(list_, oid)); }

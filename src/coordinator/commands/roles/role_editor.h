@@ -27,7 +27,7 @@ class RoleEditor {
 
   proto::Role& add_role(uint32_t oid, const std::string& name);
   void set_name(proto::Role& role, const std::string& name) const;
-  // The memberships in the role end when the changes are applied.
+  // The memberships in the role and its setting scopes end when the changes are applied.
   void remove_role(uint32_t oid);
   // Applies to later calls of add_member. Only a superuser can name another role than its own.
   void set_grantor(const proto::Role& grantor);
@@ -37,6 +37,10 @@ class RoleEditor {
   void mark_altered(const proto::Role& role) { altered_oids_.insert(role.oid()); }
   // Omits a notice that an earlier call of `edit` has sent.
   void send_notice(NoticeSeverity severity, const SqlError& notice);
+  // Adds the scope if there is none.
+  proto::SettingScope& open_scope(uint32_t database_oid, uint32_t role_oid);
+  void remove_database_scopes(uint32_t database_oid);
+  auto& get_system_settings() { return *list_.mutable_system_settings(); }
 
  private:
   // The old and the new version of each role. One of them can be null.
@@ -65,5 +69,11 @@ class RoleEditor {
 
 // Throws 42939 for a name with the prefix of the predefined roles.
 void reject_reserved_role_name(std::string_view name);
+// The bootstrap role logs in without the catalog, so the catalog cannot define it.
+void require_alterable_role(const proto::Role& role);
+// Every role can change its own password and settings.
+proto::Role& get_altered_role(RoleEditor& editor, std::string_view name, bool is_self_service);
+// All roles share one catalog entry, which self-service changes must not fill.
+void check_stored_size(const RoleEditor& editor, std::string_view description, size_t size);
 
 }  // namespace tessera

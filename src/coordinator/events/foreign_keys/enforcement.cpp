@@ -175,7 +175,8 @@ bool is_key_check(const ReferenceChange& change) {
 
 uint32_t get_referencing_table_oid(const ReferenceChange& change) {
   const RelationDescriptor& relation = *change.relation;
-  if (change.kind == Kind::kReferencingWrite) return relation.oid;
+  if (change.kind == Kind::kReferencingWrite)
+    return relation.get_declaring_oid(change.get_key().partition_oid);
   return relation.referencing_keys[change.key_index].table_oid;
 }
 

@@ -123,14 +123,17 @@ std::string format_key_cast(TypeId type, TypeId referenced_type) {
 
 const ForeignKey* find_foreign_key(const RelationDescriptor& table, std::string_view name) {
   const auto key = std::ranges::find(table.foreign_keys, name, &ForeignKey::name);
-  return key == table.foreign_keys.end() ? nullptr : &*key;
+  return key == table.foreign_keys.end() || !table.is_covered(key->partition_oid) ? nullptr : &*key;
 }
 
 bool has_constraint(const RelationDescriptor& table, std::string_view name) {
   const IndexDescriptor* index = find_index(table, name);
   return (!table.primary_key.empty() && table.primary_key_name == name) ||
-         (index != nullptr && index->is_constraint) || find_foreign_key(table, name) != nullptr ||
-         std::ranges::count(table.check_constraints, name, &CheckConstraint::name) > 0;
+         (index != nullptr && index->is_constraint && table.is_covered(index->partition_oid)) ||
+         find_foreign_key(table, name) != nullptr ||
+         std::ranges::any_of(table.check_constraints, [&](const CheckConstraint& check) {
+           return check.name == name && table.is_covered(check.partition_oid);
+         });
 }
 
 void check_key_types(const ForeignKey& key, const RelationDescriptor& table,

@@ -57,7 +57,7 @@ Task<PreparedStatementPtr> compile_text(SessionContext& session, const std::stri
   type_oids.reserve(parameter_types.size());
   for (const DataType& type : parameter_types) type_oids.push_back(static_cast<uint32_t>(type.id));
   const PlanCache::Key cache_key{text, type_oids};
-  StatementCompiler compiler(session);
+  StatementCompiler compiler(session, /*bypasses_row_security=*/true);
   if (PreparedStatementPtr cached = compiler.find_cached_statement(cache_key)) co_return cached;
   const std::shared_ptr<const ParsedText> source = co_await compiler.parse_text(text);
   co_return co_await compiler.compile_statement(source, source->statements.data(),
@@ -121,7 +121,7 @@ Task<std::shared_ptr<const StatementPlan>> KeyStatements::plan_lock_attempt() {
   std::shared_ptr<const StatementPlan> plan;
   try {
     const auto compiled = (co_await compile_text(session_, text, value_types_))->compiled;
-    if (!are_loaded_versions(compiled->relations)) co_return nullptr;
+    if (!are_loaded_versions(compiled->plan->relations)) co_return nullptr;
     plan = compiled->plan;
   } catch (const SqlError& error) {
     if (!is_compilation_error(error)) throw;
@@ -277,7 +277,7 @@ Task<PreparedStatementPtr> KeyStatements::compile_and_lock(Kind kind, Form form,
       continue;
     }
     const CompiledStatement& compiled = *statement->compiled;
-    if (are_loaded_versions(compiled.relations) &&
+    if (are_loaded_versions(compiled.plan->relations) &&
         co_await locks.lock_relations(compiled.plan->relations, compiled.relation_uses, stamp))
       co_return statement;
   }

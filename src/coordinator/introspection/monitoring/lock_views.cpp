@@ -71,6 +71,8 @@ LockTag classify_lock(const LockRecord& lock) {
   const bool is_shared = mode != LockMode::kExclusive;
   if (database_oid == 0) {
     const auto table_oid = static_cast<uint32_t>(numbers.at(0).get_integer());
+    // See NotificationClient::acquire_commit_lock.
+    if (table_oid == 0) return {"object", is_shared ? LockMode::kShare : mode};
     // See AccessShareLocks.
     if (numbers.size() == 1)
       return {"relation", is_shared ? LockMode::kAccessShare : LockMode::kAccessExclusive,

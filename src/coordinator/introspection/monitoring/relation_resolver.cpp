@@ -35,10 +35,11 @@ const RelationObject* RelationResolver::find_relation(RelationId id) const {
 Value RelationResolver::format_key(const RelationObject& relation, std::string_view key) const {
   const RelationDescriptor& table = *relation.descriptor;
   if (relation.kind != RelationObject::Kind::kTable || table.primary_key.empty() ||
-      (rights_.get_privileges(table) & kSelectPrivilege) == 0 ||
+      !rights_.can_read_all_rows(table) ||
       (rights_.get_privileges(*relation.schema->descriptor) & kUsagePrivilege) == 0) {
     return {};
   }
+  if (table.partitioning) key.remove_prefix(std::min(key.size(), kStorageNumberSize));
   std::vector<std::string> names;
   std::vector<std::string> texts;
   for (const uint32_t index : table.primary_key) {

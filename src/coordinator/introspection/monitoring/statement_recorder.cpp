@@ -1,8 +1,14 @@
 #include "coordinator/introspection/monitoring/statement_recorder.h"
 
+#include <fmt/ranges.h>
+
+#include <bit>
+
 #include "common/logging.h"
 #include "coordinator/execution/statement_compiler.h"
+#include "coordinator/schema/statistics/planning_statistics.h"
 #include "sql/parser/normalization.h"
+#include "sql/planner/index_advice.h"
 
 namespace tessera {
 namespace {
@@ -12,6 +18,18 @@ std::string_view get_statement_text(const PreparedStatement& statement) {
   const CompiledStatement& compiled = *statement.compiled;
   return std::string_view(compiled.source->text)
       .substr(compiled.syntax->source_offset, compiled.syntax->source_length);
+}
+
+// The suggestion is renewed at growing intervals, because statistics arrive and change.
+void record_index_advice(const SessionContext& session, const StatementPlan& plan,
+                         StatementStatistics::Entry& entry) {
+  constexpr uint64_t kMaxInterval = 256;
+  if (!asks_all_workers(plan)) return entry.suggested_index.clear();
+  const uint64_t call_count = ++entry.counters.all_worker_call_count;
+  if (!std::has_single_bit(call_count) && call_count % kMaxInterval != 0) return;
+  PlanningStatistics statistics(session.loop);
+  entry.suggested_index =
+      fmt::to_string(fmt::join(suggest_global_indexes(plan, {.statistics = &statistics}), "; "));
 }
 
 }  // namespace
@@ -39,6 +57,7 @@ void StatementRecorder::record_run(const SessionContext& session,
     entry->counters.add_continuation(milliseconds, run.row_count);
   } else {
     entry->counters.add_call(milliseconds, run.row_count);
+    if (compiled.plan) record_index_advice(session, *compiled.plan, *entry);
   }
 
   const Duration threshold = session.settings.get_values().slow_statement_duration;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/introspection/monitoring/statement_statistics.h"
+#include "coordinator/introspection/monitoring/usage_counters.h"
 #include "runtime/event_loop.h"
 
 namespace tessera {
@@ -16,12 +17,13 @@ struct StatementRun {
   uint64_t row_count = 0;
 };
 
-// Feeds pg_stat_statements and the slow-query log from the sessions of one event loop.
+// Feeds the statistics views and the slow-query log from the sessions of one event loop.
 class StatementRecorder {
  public:
   void record_run(const SessionContext& session, const PreparedStatement& statement,
                   const StatementRun& run);
   StatementStatistics& get_statistics() { return statistics_; }
+  UsageCounters& get_usage() { return usage_; }
 
  private:
   // A failover delays the statements of thousands of sessions at once, and logging blocks the loop.
@@ -31,6 +33,7 @@ class StatementRecorder {
   bool admit_log_record(TimePoint now);
 
   StatementStatistics statistics_;
+  UsageCounters usage_;
   TimePoint log_window_end_time_;
   int window_record_count_ = 0;
   // Since the last record.

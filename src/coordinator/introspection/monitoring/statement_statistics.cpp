@@ -18,6 +18,7 @@ void StatementCounters::add_continuation(double time, uint64_t call_row_count) {
 void StatementCounters::merge_counters(const StatementCounters& other) {
   call_count += other.call_count;
   row_count += other.row_count;
+  all_worker_call_count += other.all_worker_call_count;
   total_time += other.total_time;
   squared_time_sum += other.squared_time_sum;
   min_time = std::min(min_time, other.min_time);

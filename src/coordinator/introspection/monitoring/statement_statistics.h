@@ -23,6 +23,7 @@ struct StatementCounters {
   double squared_time_sum = 0;
   double min_time = std::numeric_limits<double>::infinity();
   double max_time = 0;
+  uint64_t all_worker_call_count = 0;
 };
 
 // One event loop's part of pg_stat_statements.
@@ -35,6 +36,8 @@ class StatementStatistics {
     // Ranks the entries for eviction. It is decayed at each eviction.
     double usage = 0;
     std::string text;
+    // See suggest_global_indexes.
+    std::string suggested_index{};
   };
   using Entries = absl::flat_hash_map<Key, Entry>;
 

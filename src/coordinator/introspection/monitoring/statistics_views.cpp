@@ -1,6 +1,7 @@
 #include "coordinator/introspection/monitoring/statistics_views.h"
 
 #include "coordinator/introspection/monitoring/monitoring.pb.h"
+#include "coordinator/introspection/system_catalogs/catalog_reader.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/state/session_context.h"
@@ -64,6 +65,8 @@ StatementStatisticsResponse describe_statements(const StatementStatistics& stati
     statement.set_squared_time_sum(entry.counters.squared_time_sum);
     statement.set_min_time(entry.counters.min_time);
     statement.set_max_time(entry.counters.max_time);
+    statement.set_all_worker_call_count(entry.counters.all_worker_call_count);
+    statement.set_suggested_index(entry.suggested_index);
   }
   return response;
 }
@@ -77,7 +80,9 @@ Task<> write_statements(SessionContext& caller, SystemRows& rows) {
       if (entry.text.empty()) entry.text = statement.text();
       entry.counters.merge_counters({statement.call_count(), statement.row_count(),
                                      statement.total_time(), statement.squared_time_sum(),
-                                     statement.min_time(), statement.max_time()});
+                                     statement.min_time(), statement.max_time(),
+                                     statement.all_worker_call_count()});
+      if (entry.suggested_index.empty()) entry.suggested_index = statement.suggested_index();
     }
   };
   co_await query_coordinators<StatementStatisticsResponse>(
@@ -95,9 +100,12 @@ Task<> write_statements(SessionContext& caller, SystemRows& rows) {
          {"max_exec_time", counters.max_time},
          {"mean_exec_time", counters.total_time / static_cast<double>(counters.call_count)},
          {"stddev_exec_time", counters.compute_standard_deviation()},
-         {"rows", counters.row_count}});
-    if (role_oid == rights.get_role_oid() || rights.has_rights_of(kReadAllStatsRoleOid))
-      rows.set_fields({{"queryid", query_id}, {"query", entry.text}});
+         {"rows", counters.row_count},
+         {"all_worker_calls", counters.all_worker_call_count}});
+    if (role_oid != rights.get_role_oid() && !rights.has_rights_of(kReadAllStatsRoleOid)) continue;
+    rows.set_fields({{"queryid", query_id}, {"query", entry.text}});
+    if (!entry.suggested_index.empty())
+      rows.set_fields({{"suggested_index", entry.suggested_index}});
   }
 }
 
@@ -175,6 +183,76 @@ Task<> write_throughput(SessionContext& caller, SystemRows& rows) {
   }
 }
 
+proto::UsageResponse describe_usage(LoopContext& loop) {
+  proto::UsageResponse response;
+  for (const auto& [key, count] : loop.statement_recorder.get_usage().get_counts()) {
+    auto& counter = *response.add_counters();
+    counter.set_oid(key.first);
+    counter.set_event(static_cast<uint32_t>(key.second));
+    counter.set_count(count);
+  }
+  for (const SessionActivity* activity : loop.sessions) {
+    if (activity->terminate_session)
+      ++(*response.mutable_session_counts())[activity->get_session().catalog.get_database_oid()];
+  }
+  return response;
+}
+
+using UsageEvent = UsageCounters::Event;
+
+struct ClusterUsage {
+  UsageCounters::Counts counts;
+  std::map<uint32_t, uint32_t> session_counts;
+};
+
+Task<ClusterUsage> fetch_usage(SessionContext& caller) {
+  ClusterUsage usage;
+  const auto merge_response = [&](const proto::UsageResponse& response) {
+    for (const auto& counter : response.counters())
+      usage.counts[{counter.oid(), static_cast<UsageEvent>(counter.event())}] += counter.count();
+    for (const auto& [oid, count] : response.session_counts()) usage.session_counts[oid] += count;
+  };
+  co_await query_coordinators<proto::UsageResponse>(caller, proto::UsageRequest(), merge_response);
+  co_return usage;
+}
+
+Task<> write_database_usage(SessionContext& caller, SystemRows& rows) {
+  ClusterUsage usage = co_await fetch_usage(caller);
+  for (const DescriptorPtr& database : co_await caller.system_catalog.list_databases()) {
+    const uint32_t oid = database->oid;
+    rows.add_values({oid, database->name, usage.session_counts[oid],
+                     usage.counts[{oid, UsageEvent::kCommit}],
+                     usage.counts[{oid, UsageEvent::kRollback}]});
+  }
+}
+
+Task<> write_table_usage(SessionContext& caller, SystemRows& rows) {
+  ClusterUsage usage = co_await fetch_usage(caller);
+  const auto catalog = co_await caller.system_catalog.load_relation_reader();
+  const auto& relations = catalog->get_objects().relations;
+  std::map<uint32_t, uint64_t> index_scan_counts;
+  for (const auto& [oid, index] : relations) {
+    if (index.kind == RelationObject::Kind::kIndex)
+      index_scan_counts[index.descriptor->oid] += usage.counts[{oid, UsageEvent::kIndexScan}];
+  }
+  for (const auto& [oid, table] : relations) {
+    if (table.kind != RelationObject::Kind::kTable || table.is_system()) continue;
+    rows.add_values(
+        {oid, table.schema->name, table.name, usage.counts[{oid, UsageEvent::kSequentialScan}]});
+    if (index_scan_counts.contains(oid)) rows.set_fields({{"idx_scan", index_scan_counts[oid]}});
+  }
+}
+
+Task<> write_index_usage(SessionContext& caller, SystemRows& rows) {
+  ClusterUsage usage = co_await fetch_usage(caller);
+  const auto catalog = co_await caller.system_catalog.load_relation_reader();
+  for (const auto& [oid, index] : catalog->get_objects().relations) {
+    if (index.kind != RelationObject::Kind::kIndex || index.is_system()) continue;
+    rows.add_values({index.descriptor->oid, oid, index.schema->name, index.descriptor->name,
+                     index.name, usage.counts[{oid, UsageEvent::kIndexScan}]});
+  }
+}
+
 }  // namespace
 
 void register_statistics_handlers(LoopContext& loop) {
@@ -183,6 +261,10 @@ void register_statistics_handlers(LoopContext& loop) {
   rpc_node.register_handler<proto::StatementStatisticsRequest>(
       [&](const proto::StatementStatisticsRequest& /*request*/, RpcCaller caller) {
         rpc_node.send_response(caller, describe_statements(statistics));
+      });
+  rpc_node.register_handler<proto::UsageRequest>(
+      [&](const proto::UsageRequest& /*request*/, RpcCaller caller) {
+        rpc_node.send_response(caller, describe_usage(loop));
       });
   rpc_node.register_handler<proto::StatementResetRequest>(
       [&](const proto::StatementResetRequest& request, RpcCaller caller) {
@@ -209,8 +291,34 @@ void add_statistics_views(SystemTableList& list) {
       "pg_stat_statements",
       "userid oid, dbid oid, toplevel bool=t, queryid int8, query text, calls int8, "
       "total_exec_time float8, min_exec_time float8, max_exec_time float8, mean_exec_time float8, "
-      "stddev_exec_time float8, rows int8",
+      "stddev_exec_time float8, rows int8, all_worker_calls int8, suggested_index text",
       write_statements);
+  list.add_session_view(
+      "pg_stat_user_tables",
+      "relid oid, schemaname name, relname name, seq_scan int8, seq_tup_read int8, "
+      "idx_scan int8, idx_tup_fetch int8, n_tup_ins int8, n_tup_upd int8, n_tup_del int8, "
+      "n_tup_hot_upd int8, n_live_tup int8, n_dead_tup int8, n_mod_since_analyze int8, "
+      "n_ins_since_vacuum int8, last_vacuum timestamptz, last_autovacuum timestamptz, "
+      "last_analyze timestamptz, last_autoanalyze timestamptz, vacuum_count int8, "
+      "autovacuum_count int8, analyze_count int8, autoanalyze_count int8",
+      write_table_usage);
+  list.add_session_view(
+      "pg_stat_user_indexes",
+      "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name, "
+      "idx_scan int8, idx_tup_read int8, idx_tup_fetch int8",
+      write_index_usage);
+  list.add_session_view(
+      "pg_stat_database",
+      "datid oid, datname name, numbackends int4, xact_commit int8, xact_rollback int8, blks_read "
+      "int8, "
+      "blks_hit int8, tup_returned int8, tup_fetched int8, tup_inserted int8, tup_updated int8, "
+      "tup_deleted int8, conflicts int8, temp_files int8, temp_bytes int8, deadlocks int8, "
+      "checksum_failures int8, checksum_last_failure timestamptz, blk_read_time float8, "
+      "blk_write_time float8, session_time float8, active_time float8, idle_in_transaction_time "
+      "float8, "
+      "sessions int8, sessions_abandoned int8, sessions_fatal int8, sessions_killed int8, "
+      "stats_reset timestamptz",
+      write_database_usage);
   list.add_session_view("tessera_throughput",
                         "started_at timestamptz, xact_count int8, p50_ms float8, p99_ms float8, "
                         "failed_count int8, is_complete bool",

@@ -1,13 +1,19 @@
 #include "coordinator/introspection/system_catalogs/catalog_functions.h"
 
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/oid_aliases.h"
+#include "coordinator/introspection/system_catalogs/partition_catalogs.h"
 #include "coordinator/introspection/system_catalogs/routine_catalogs.h"
 #include "coordinator/introspection/system_catalogs/type_properties.h"
 #include "coordinator/state/session_context.h"
 #include "coordinator/state/shared_snapshots.h"
 #include "sql/binder/domains.h"
 #include "types/array.h"
+#include "types/collator.h"
 #include "types/oid_alias.h"
 
 namespace tessera {
@@ -58,6 +64,12 @@ SystemValue format_type(const CatalogCall& call) {
 }
 
 SystemValue get_expression(const CatalogCall& call) {
+  if (const std::string_view text = call.arguments[0].get_string();
+      text.starts_with(kPartitionBoundPrefix)) {
+    uint32_t oid = 0;
+    std::from_chars(text.data() + kPartitionBoundPrefix.size(), text.data() + text.size(), oid);
+    return format_bound_expression(call.catalog, oid);
+  }
   const ExpressionTree tree = decode_expression_tree(call.arguments[0]);
   const bool is_pretty = call.arguments[2].get_bool();
   if (const TypeObject* domain = find_object(call.catalog.get_objects().types, tree.domain_oid);
@@ -77,6 +89,27 @@ SystemValue get_index_definition(const CatalogCall& call) {
   const bool is_pretty = call.arguments[2].get_bool();
   return column_number == 0 ? format_index(call.catalog, *index, is_pretty)
                             : format_index_column(call.catalog, *index, column_number, is_pretty);
+}
+
+SystemValue get_index_column_property(const CatalogCall& call) {
+  const std::string name = absl::AsciiStrToLower(std::string(call.arguments[2].get_string()));
+  const bool is_direction = name == "asc" || name == "desc";
+  if (!is_direction && name != "nulls_first" && name != "nulls_last" && name != "orderable")
+    throw SqlError(SqlState::kFeatureNotSupported, R"(index property "{}" is not supported)", name);
+  const RelationObject* relation =
+      find_object(call.catalog.get_objects().relations, call.get_object_oid(0, TypeId::kRegclass));
+  if (relation == nullptr || relation->index == nullptr) return {};
+  const IndexDescriptor& index = *relation->index;
+  const int64_t number = call.arguments[1].get_integer();
+  if (number < 1 || number > std::ssize(index.keys)) {
+    const bool is_included =
+        number >= 1 && number <= std::ssize(list_attributes(call.catalog, *relation));
+    return is_included && name == "orderable" ? SystemValue(false) : SystemValue();
+  }
+  if (index.is_inverted || index.is_gist) return false;
+  const IndexKey& key = index.keys[number - 1];
+  return name == "orderable" || (is_direction ? key.is_descending == (name == "desc")
+                                              : key.has_nulls_first == (name == "nulls_first"));
 }
 
 SystemValue get_constraint_definition(const CatalogCall& call) {
@@ -202,8 +235,8 @@ SystemValue get_column_description(const CatalogCall& call) {
 
 SystemValue is_collation_visible(const CatalogCall& call) {
   const int64_t oid = call.arguments[0].get_integer();
-  const bool exists =
-      oid == kDefaultCollationOid || oid == kCCollationOid || oid == kCCollationOid + 1;
+  const bool exists = oid == kDefaultCollationOid || oid == kCCollationOid ||
+                      oid == kCCollationOid + 1 || is_installed(static_cast<Collation>(oid));
   return exists ? SystemValue(true) : SystemValue();
 }
 
@@ -241,6 +274,8 @@ void add_definition_functions(CatalogFunctionList& list) {
       .definition.default_arguments = {no_flag};
   list.add_function("pg_get_indexdef", {kOid, kInt4, kBool}, kText, get_index_definition)
       .definition.default_arguments = {Value::from_integer(0), no_flag};
+  list.add_function("pg_index_column_has_property", {kRegclass, kInt4, kText}, kBool,
+                    get_index_column_property);
   list.add_function("pg_get_constraintdef", {kOid, kBool}, kText, get_constraint_definition)
       .definition.default_arguments = {no_flag};
   list.add_function("pg_get_triggerdef", {kOid, kBool}, kText, get_trigger_definition)
@@ -329,8 +364,10 @@ std::span<const CatalogFunction> get_catalog_functions() {
     add_definition_functions(list);
     add_name_functions(list);
     add_privilege_functions(list);
+    add_updatability_functions(list);
     add_replication_functions(list);
     add_size_functions(list);
+    add_partition_functions(list);
     list.add_waiting_function("pg_export_snapshot", {}, kText, call_export_snapshot);
     return list;
   }();

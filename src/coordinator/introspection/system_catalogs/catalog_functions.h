@@ -48,7 +48,9 @@ class CatalogFunctionList {
 
 void add_privilege_functions(CatalogFunctionList& list);
 void add_replication_functions(CatalogFunctionList& list);
+void add_slot_functions(CatalogFunctionList& list);
 void add_size_functions(CatalogFunctionList& list);
+void add_updatability_functions(CatalogFunctionList& list);
 
 // The `signature` and `id` of the definitions are not set.
 std::span<const CatalogFunction> get_catalog_functions();

@@ -62,6 +62,8 @@ BindingContext CatalogReader::create_binding_context() const {
 
 std::shared_ptr<const TableStatistics> CatalogReader::find_statistics(
     const RelationDescriptor& table) const {
+  // A sample has the rows of all partitions.
+  if (table.is_partition()) return nullptr;
   return session_.loop.statistics_cache.find_statistics(table.id);
 }
 
@@ -113,8 +115,9 @@ std::string CatalogReader::format_type(DataType type) const {
   if (is_array_type(type.id) && !is_vector_type(type.id)) {
     return format_type({get_element_type(type.id), type.typmod}) + "[]";
   }
-  // "character" would mean a length of 1.
+  // The keywords "character" and "bit" would mean a length of 1.
   if (type == TypeId::kBpchar) return "bpchar";
+  if (type == TypeId::kBit) return R"("bit")";
   if (type == TypeId::kCitext) return format_extension_qualifier("citext") + "citext";
   const TypeObject* object = find_object(snapshot_->types, get_type_oid(type.id));
   if (object == nullptr || object->descriptor == nullptr) return format_type_name(type);

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include "catalog/object_dependencies.h"
+#include "catalog/policies.h"
+#include "coordinator/introspection/system_catalogs/partition_descriptions.h"
 #include "coordinator/schema/catalog/session_catalog.h"
 
 namespace tessera {
@@ -31,7 +33,9 @@ IndexDescriptor describe_primary_key(const RelationDescriptor& table) {
 }  // namespace
 
 CatalogSnapshot::CatalogSnapshot(std::vector<DescriptorPtr> entries)
-    : entries_(std::move(entries)) {
+    : stored_entries_(std::move(entries)),
+      entries_(stored_entries_),
+      parent_oids_(describe_partitions(entries_)) {
   add_schema({kSystemSchemaOid, kSystemSchemaName});
   add_schema({kInformationSchemaOid, kInformationSchemaName});
   for (const SystemTable& table : get_system_tables().tables) {
@@ -49,7 +53,7 @@ CatalogSnapshot::CatalogSnapshot(std::vector<DescriptorPtr> entries)
   absl::flat_hash_set<uint32_t> source_oids;
   for (const DescriptorPtr& entry : entries_) {
     add_entry(entry);
-    for (const ViewSource& source : entry->get_view().sources) source_oids.insert(source.oid);
+    for (const ViewSource* source : list_query_sources(*entry)) source_oids.insert(source->oid);
   }
   for (const DescriptorPtr& entry : entries_)
     queryable_entries_.push_back(source_oids.contains(entry->oid) ? make_queryable(entry) : entry);
@@ -146,7 +150,9 @@ void CatalogSnapshot::add_index(const RelationObject& table, const IndexDescript
                     table.descriptor, &index});
   if (!index.is_constraint) return;
   constraints[index.oid + 1] = {index.oid + 1, index.name,
-                                relation.is_primary_key() ? Kind::kPrimaryKey : Kind::kUnique,
+                                relation.is_primary_key() ? Kind::kPrimaryKey
+                                : index.is_exclusion      ? Kind::kExclusion
+                                                          : Kind::kUnique,
                                 &table, &relation};
 }
 

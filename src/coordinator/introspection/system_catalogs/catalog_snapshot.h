@@ -26,6 +26,7 @@ inline constexpr uint32_t kRelationCatalogOid = 1259;
 inline constexpr uint32_t kDefaultCatalogOid = 2604;
 inline constexpr uint32_t kTriggerCatalogOid = 2620;
 inline constexpr uint32_t kPublicationCatalogOid = 6104;
+inline constexpr uint32_t kPolicyCatalogOid = 3256;
 inline constexpr uint32_t kConstraintCatalogOid = 2606;
 inline constexpr uint32_t kSchemaCatalogOid = 2615;
 inline constexpr uint32_t kRuleCatalogOid = 2618;
@@ -65,6 +66,11 @@ struct RelationObject {
   [[nodiscard]] bool is_system() const { return schema->descriptor == nullptr; }
   [[nodiscard]] bool is_primary_key() const { return oid == descriptor->primary_key_oid; }
   [[nodiscard]] bool has_rows() const { return kind == Kind::kTable || kind == Kind::kView; }
+  // Its `kind` is kTable, although its relkind is 'm'.
+  [[nodiscard]] bool is_materialized_view() const {
+    return kind == Kind::kTable && descriptor->is_materialized_view();
+  }
+  [[nodiscard]] bool has_query() const { return kind == Kind::kView || is_materialized_view(); }
   [[nodiscard]] bool has_indexes() const {
     return !descriptor->primary_key.empty() || !descriptor->indexes.empty();
   }
@@ -83,7 +89,13 @@ struct RelationObject {
 
 struct ConstraintObject {
   // The characters are those of pg_constraint.contype.
-  enum class Kind : char { kCheck = 'c', kForeignKey = 'f', kPrimaryKey = 'p', kUnique = 'u' };
+  enum class Kind : char {
+    kCheck = 'c',
+    kForeignKey = 'f',
+    kPrimaryKey = 'p',
+    kUnique = 'u',
+    kExclusion = 'x'
+  };
 
   uint32_t oid = 0;
   std::string_view name;
@@ -96,7 +108,7 @@ struct ConstraintObject {
   const RelationObject* referenced_table = nullptr;
 
   [[nodiscard]] ConstraintTiming get_timing() const {
-    if (kind == Kind::kUnique) return index->index->timing;
+    if (kind == Kind::kUnique || kind == Kind::kExclusion) return index->index->timing;
     return foreign_key == nullptr ? ConstraintTiming::kNotDeferrable : foreign_key->timing;
   }
 };
@@ -163,7 +175,17 @@ class CatalogSnapshot {
   CatalogSnapshot(const CatalogSnapshot&) = delete;
   CatalogSnapshot& operator=(const CatalogSnapshot&) = delete;
 
+  [[nodiscard]] const std::vector<DescriptorPtr>& get_stored_entries() const {
+    return stored_entries_;
+  }
+  // The same, with the result of describe_partitions.
   [[nodiscard]] const std::vector<DescriptorPtr>& get_entries() const { return entries_; }
+  // Returns the parent of a partition, or the index, constraint or trigger that `oid` is inherited
+  // from. Otherwise 0.
+  [[nodiscard]] uint32_t get_parent_oid(uint32_t oid) const {
+    const auto parent = parent_oids_.find(oid);
+    return parent != parent_oids_.end() ? parent->second : 0;
+  }
   // The same, with the sequences that views read converted by make_queryable.
   [[nodiscard]] const std::vector<DescriptorPtr>& get_queryable_entries() const {
     return queryable_entries_;
@@ -201,7 +223,9 @@ class CatalogSnapshot {
   void add_index(const RelationObject& table, const IndexDescriptor& index);
   void add_foreign_key(const RelationObject& table, const ForeignKey& key);
 
+  std::vector<DescriptorPtr> stored_entries_;
   std::vector<DescriptorPtr> entries_;
+  absl::flat_hash_map<uint32_t, uint32_t> parent_oids_;
   std::vector<DescriptorPtr> queryable_entries_;
   std::vector<DescriptorPtr> type_entries_;
   RecordTypeReferences row_types_;

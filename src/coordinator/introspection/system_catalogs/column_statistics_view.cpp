@@ -46,14 +46,15 @@ Task<> write_column_statistics(SessionContext& session, SystemRows& rows) {
     if (relation.kind != RelationObject::Kind::kTable || relation.is_system()) continue;
     const RelationDescriptor& table = *relation.descriptor;
     const auto statistics = catalog->find_statistics(table);
-    if (!statistics || statistics->row_count == 0 ||
-        (catalog->get_current_rights().get_privileges(table) & kSelectPrivilege) == 0) {
-      continue;
-    }
+    const RoleRights& rights = catalog->get_current_rights();
+    if (!statistics || statistics->row_count == 0 || rights.is_restricted_by(table)) continue;
+    const Privileges table_privileges = rights.get_privileges(table);
     for (size_t index = 0; index < std::min(table.columns.size(), statistics->columns.size());
          ++index) {
       const ColumnDescriptor& column = table.columns[index];
       if (column.is_dropped || column.type.id != statistics->columns[index].type) continue;
+      if (((table_privileges | rights.get_privileges(column.acl)) & kSelectPrivilege) == 0)
+        continue;
       rows.add_values({table.schema, table.name, column.name, false});
       write_column(statistics->columns[index], statistics->row_count,
                    session.transaction.get_format_context(), rows);

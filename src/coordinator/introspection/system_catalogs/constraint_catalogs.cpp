@@ -31,7 +31,7 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
     const DataType type = attributes[options.size()].type;
     column_numbers.push_back(Value::from_integer(key.column ? *key.column + 1 : 0));
     collations.push_back(Value::from_integer(get_collation_oid(type)));
-    operator_classes.push_back(Value::from_integer(get_operator_class_oid(key, type.id)));
+    operator_classes.push_back(Value::from_integer(get_operator_class_oid(index, key, type.id)));
     options.push_back(Value::from_integer((key.is_descending ? kDescendingOption : 0) |
                                           (key.has_nulls_first ? kNullsFirstOption : 0)));
     if (!key.column) expressions.expressions.push_back(key.expression);
@@ -43,7 +43,8 @@ void write_index(const CatalogReader& catalog, const RelationObject& relation, S
                 {"indrelid", relation.descriptor->oid},
                 {"indnatts", column_numbers.size()},
                 {"indnkeyatts", index.keys.size()},
-                {"indisunique", index.is_unique},
+                {"indisunique", index.is_unique && !index.is_exclusion},
+                {"indisexclusion", index.is_exclusion},
                 {"indnullsnotdistinct", index.has_equal_nulls},
                 {"indisprimary", relation.is_primary_key()},
                 {"indisreplident", relation.oid == relation.descriptor->replica_identity_index_oid},
@@ -84,6 +85,12 @@ void write_constraints(const CatalogReader& catalog, SystemRows& rows) {
                   {"confmatchtype", ' '},
                   {"connoinherit", constraint.check == nullptr},
                   {"conkey", make_column_numbers(list_constraint_columns(constraint))}});
+    if (const uint32_t parent_oid = catalog.get_objects().get_parent_oid(oid); parent_oid != 0) {
+      rows.set_fields({{"conislocal", false},
+                       {"coninhcount", 1},
+                       {"connoinherit", false},
+                       {"conparentid", constraint.check == nullptr ? parent_oid : 0}});
+    }
     if (const CheckConstraint* check = constraint.check) {
       rows.set_fields({{"convalidated", check->is_validated},
                        {"conbin", encode_expression_tree({{check->expression}})}});

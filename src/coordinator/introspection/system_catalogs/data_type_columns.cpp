@@ -45,7 +45,7 @@ void set_data_type(const CatalogReader& catalog, DataType type, SystemRows& rows
   const TypeInfo& info = get_type_info(type.id);
   const bool has_typmod = type.typmod != kNoTypmod;
   set_type_names(catalog, type, rows, udt_prefix);
-  if (has_ascii_letters(type.collation)) {
+  if (make_implicit(type.collation) != Collation::kDefault) {
     rows.set_fields({{"collation_catalog", catalog.get_database_name()},
                      {"collation_schema", kSystemSchemaName},
                      {"collation_name", get_collation_name(type.collation)}});

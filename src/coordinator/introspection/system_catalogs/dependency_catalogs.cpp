@@ -1,5 +1,8 @@
 // The catalogs that refer to objects of any kind. pg_dump orders its output by pg_depend.
 
+#include "catalog/policies.h"
+#include "catalog/row_expiry.h"
+#include "catalog/triggers.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "sql/binder/domains.h"
@@ -11,6 +14,9 @@
 
 namespace tessera {
 namespace {
+
+constexpr uint32_t kSubscriptionCatalogOid = 6100;
+constexpr uint32_t kPublicationCatalogOid = 6104;
 
 // The values of pg_depend.deptype.
 constexpr char kNormal = 'n';
@@ -51,10 +57,13 @@ class DependencyWriter {
       if (relation.index != nullptr) continue;
       for (const TriggerDescriptor& trigger : relation.descriptor->triggers) {
         const ObjectAddress address{kTriggerCatalogOid, trigger.oid};
-        add_row(address, {kRoutineCatalogOid, trigger.function_oid}, kNormal);
+        if (!is_text_vector_trigger(trigger))
+          add_row(address, {kRoutineCatalogOid, trigger.function_oid}, kNormal);
         add_row(address, {kRelationCatalogOid, oid}, kAutomatic);
         add_named_objects(address, *relation.descriptor, trigger.condition);
       }
+      for (const PolicyDescriptor& policy : relation.descriptor->policies)
+        add_policy(*relation.descriptor, policy);
     }
     for (const auto& [oid, constraint] : objects_.constraints) add_constraint(constraint);
     for (const auto& [oid, routine] : objects_.routines) {
@@ -138,7 +147,7 @@ class DependencyWriter {
       return;
     }
     add_row(get_address(relation), {kSchemaCatalogOid, relation.schema->oid}, kNormal);
-    if (relation.kind == RelationObject::Kind::kView) add_view(relation);
+    if (relation.has_query()) add_view(relation);
     for (uint32_t index = 0; index < descriptor.columns.size(); ++index) {
       const ColumnDescriptor& column = descriptor.columns[index];
       if (column.is_dropped) continue;
@@ -176,6 +185,16 @@ class DependencyWriter {
     }
   }
 
+  void add_policy(const RelationDescriptor& table, const PolicyDescriptor& policy) {
+    const ObjectAddress address{kPolicyCatalogOid, policy.oid};
+    add_row(address, {kRelationCatalogOid, table.oid}, kAutomatic);
+    for (const ViewDefinition* condition : list_conditions(policy)) {
+      add_named_objects(address, table, condition->query);
+      for (const ViewSource& source : condition->sources)
+        add_columns(address, source.oid, source.used_columns, kNormal);
+    }
+  }
+
   void add_constraint(const ConstraintObject& constraint) {
     const ObjectAddress address{kConstraintCatalogOid, constraint.oid};
     add_columns(address, constraint.table->oid, list_constraint_columns(constraint), kAutomatic);
@@ -206,9 +225,11 @@ void write_descriptions(const CatalogReader& catalog, SystemRows& rows) {
           : is_schema                    ? kExtensionCatalogOid
           : std::ranges::count(entry->triggers, oid, &TriggerDescriptor::oid) > 0
               ? kTriggerCatalogOid
-          : entry->kind == RelationKind::kPublication ? kPublicationCatalogOid
-          : objects.routines.contains(oid)            ? kRoutineCatalogOid
-          : objects.types.contains(oid)               ? kTypeCatalogOid
+          : std::ranges::count(entry->policies, oid, &PolicyDescriptor::oid) > 0 ? kPolicyCatalogOid
+          : entry->kind == RelationKind::kPublication  ? kPublicationCatalogOid
+          : entry->kind == RelationKind::kSubscription ? kSubscriptionCatalogOid
+          : objects.routines.contains(oid)             ? kRoutineCatalogOid
+          : objects.types.contains(oid)                ? kTypeCatalogOid
           : objects.constraints.contains(oid) || objects.domain_constraints.contains(oid)
               ? kConstraintCatalogOid
               : kRelationCatalogOid;
@@ -231,10 +252,12 @@ void write_labels(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
     if (table.kind != RelationObject::Kind::kTable || table.is_system()) continue;
     const RelationDescriptor* entry = table.descriptor;
-    const auto add_label = [&](size_t column_number, ast::LabelStatement::Property property) {
+    const auto add_label = [&](size_t column_number, ast::LabelStatement::Property property,
+                               std::string_view argument = "") {
       rows.add_values({oid, kRelationCatalogOid, column_number});
-      rows.set_fields({{"provider", ast::kLabelProvider},
-                       {"label", ast::kLabels[static_cast<size_t>(property)]}});
+      rows.set_fields(
+          {{"provider", ast::kLabelProvider},
+           {"label", fmt::format("{}{}", ast::kLabels[static_cast<size_t>(property)], argument)}});
       if (!kHasNames) return;
       std::string name = catalog.format_relation(table);
       if (column_number != 0) name += '.' + entry->columns[column_number - 1].name;
@@ -242,8 +265,12 @@ void write_labels(const CatalogReader& catalog, SystemRows& rows) {
                        {"objnamespace", table.schema->oid},
                        {"objname", name}});
     };
+    // A partition has the labels of its root.
+    if (entry->is_partition()) continue;
     if (entry->placement.is_reference) add_label(0, kReferenceTable);
     if (has_speculation_option(*entry)) add_label(0, kSpeculativeTable);
+    if (const auto expiry = parse_row_expiry(*entry))
+      add_label(expiry->column_index + 1, kExpiryColumn, expiry->age);
     if (entry->is_hash_distributed())
       add_label(entry->placement.distribution_column + 1, kDistributionColumn);
     for (size_t index = 0; index < entry->columns.size(); ++index) {

@@ -35,27 +35,13 @@ void add_empty_catalogs(SystemTableList& list) {
       "oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, "
       "srvacl _aclitem, srvoptions _text");
   list.add_catalog(3118, "pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions _text");
-  list.add_catalog(2611, "pg_inherits",
-                   "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool");
   list.add_catalog(3394, "pg_init_privs",
                    "objoid oid, classoid oid, objsubid int4, privtype char, initprivs _aclitem");
   list.add_catalog(2613, "pg_largeobject", "loid oid, pageno int4, data bytea");
   list.add_catalog(2995, "pg_largeobject_metadata", "oid oid, lomowner oid, lomacl _aclitem");
   list.add_catalog(2753, "pg_opfamily",
                    "oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid");
-  list.add_catalog(
-      3350, "pg_partitioned_table",
-      "partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs int2vector, "
-      "partclass oidvector, partcollation oidvector, partexprs pg_node_tree");
-  list.add_catalog(
-      3256, "pg_policy",
-      "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, "
-      "polqual pg_node_tree, polwithcheck pg_node_tree");
   list.add_catalog(6237, "pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid");
-  list.add_catalog(
-      3541, "pg_range",
-      "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, "
-      "rngcanonical regproc, rngsubdiff regproc");
   list.add_catalog(1214, "pg_shdepend",
                    "dbid oid, classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, "
                    "deptype char");
@@ -64,34 +50,12 @@ void add_empty_catalogs(SystemTableList& list) {
       3381, "pg_statistic_ext",
       "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, "
       "stxkeys int2vector, stxkind _char, stxexprs pg_node_tree");
-  list.add_catalog(
-      6100, "pg_subscription",
-      "oid oid, subdbid oid, subskiplsn text, subname name, subowner oid, subenabled bool, "
-      "subbinary bool, substream bool, subtwophasestate char, subdisableonerr bool, "
-      "subconninfo text, subslotname name, subsynccommit text, subpublications _text");
-  list.add_catalog(6102, "pg_subscription_rel",
-                   "srsubid oid, srrelid oid, srsubstate char, srsublsn text");
   list.add_catalog(3576, "pg_transform",
                    "oid oid, trftype oid, trflang oid, trffromsql regproc, trftosql regproc");
-  list.add_catalog(3602, "pg_ts_config",
-                   "oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid");
-  list.add_catalog(3600, "pg_ts_dict",
-                   "oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, "
-                   "dictinitoption text");
-  list.add_catalog(3601, "pg_ts_parser",
-                   "oid oid, prsname name, prsnamespace oid, prsstart regproc, prstoken regproc, "
-                   "prsend regproc, prsheadline regproc, prslextype regproc");
   list.add_catalog(
       3764, "pg_ts_template",
       "oid oid, tmplname name, tmplnamespace oid, tmplinit regproc, tmpllexize regproc");
   list.add_catalog(1418, "pg_user_mapping", "oid oid, umuser oid, umserver oid, umoptions _text");
-  list.add_view(
-      kSystemSchemaName, "pg_matviews",
-      "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, "
-      "ispopulated bool, definition text");
-  list.add_view(kSystemSchemaName, "pg_policies",
-                "schemaname name, tablename name, policyname name, permissive text, roles _name, "
-                "cmd text, qual text, with_check text");
   list.add_view(kSystemSchemaName, "pg_prepared_xacts",
                 "transaction xid, gid text, prepared timestamptz, owner name, database name");
   list.add_view(kSystemSchemaName, "pg_rules",

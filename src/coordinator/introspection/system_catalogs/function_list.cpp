@@ -90,6 +90,7 @@ std::string get_io_function_name(const TypeInfo& type, std::string_view suffix) 
   using enum TypeId;
   using Category = TypeCategory;
   if (type.category == Category::kEnum) return fmt::format("enum_{}", suffix);
+  if (type.category == Category::kRange) return fmt::format("range_{}", suffix);
   if (type.category == Category::kComposite) return fmt::format("record_{}", suffix);
   if (type.category == Category::kDomain) return fmt::format("domain_{}", suffix);
   if (type.element_type != kNone && !is_vector_type(type.id))
@@ -98,7 +99,7 @@ std::string get_io_function_name(const TypeInfo& type, std::string_view suffix) 
       type.category == Category::kDatetime || type.category == Category::kTimespan ||
       type.category == Category::kNetwork || type.category == Category::kPseudo ||
       type.id == kNumeric || type.id == kUuid || type.id == kJson || type.id == kJsonb ||
-      type.id == kPgNodeTree;
+      type.id == kPgNodeTree || type.id == kPgLsn;
   return fmt::format("{}{}{}", type.name, has_separator ? "_" : "", suffix);
 }
 

@@ -2,8 +2,8 @@
 
 #include "coordinator/introspection/system_catalogs/data_type_columns.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
+#include "coordinator/introspection/system_catalogs/updatability.h"
 #include "coordinator/schema/catalog/stored_sql.h"
-#include "sql/binder/modification_target.h"
 
 namespace tessera {
 namespace {
@@ -22,11 +22,21 @@ bool is_owned(const CatalogReader& catalog, const RelationObject& relation) {
   return catalog.get_current_rights().has_rights_of(get_owner_oid(*relation.descriptor));
 }
 
-// Whether the current role owns `relation`, or has one of `privileges` on it.
+// Whether the current role owns `relation`, or has one of `privileges` on it or on one of
+// `columns`.
+bool is_accessible(const CatalogReader& catalog, const RelationObject& relation,
+                   Privileges privileges, std::span<const ColumnDescriptor> columns) {
+  const RoleRights& rights = catalog.get_current_rights();
+  return is_owned(catalog, relation) ||
+         (rights.get_privileges(*relation.descriptor) & privileges) != 0 ||
+         std::ranges::any_of(columns, [&](const ColumnDescriptor& column) {
+           return !column.is_dropped && (rights.get_privileges(column.acl) & privileges) != 0;
+         });
+}
+
 bool is_accessible(const CatalogReader& catalog, const RelationObject& relation,
                    Privileges privileges) {
-  return is_owned(catalog, relation) ||
-         (catalog.get_current_rights().get_privileges(*relation.descriptor) & privileges) != 0;
+  return is_accessible(catalog, relation, privileges, relation.descriptor->columns);
 }
 
 // Starts a row whose first columns are a catalog, a schema and a name.
@@ -39,32 +49,6 @@ void set_table_name(const CatalogReader& catalog, const RelationObject& table, S
   rows.set_fields({{"table_catalog", catalog.get_database_name()},
                    {"table_schema", table.schema->name},
                    {"table_name", table.name}});
-}
-
-// Returns for each column whether INSERT and UPDATE can set it, or nullopt for a read-only
-// relation.
-std::optional<std::vector<bool>> list_updatable_columns(const CatalogReader& catalog,
-                                                        const RelationObject& relation) {
-  if (relation.is_system()) return std::nullopt;
-  if (relation.kind == Kind::kTable) return std::vector<bool>(relation.count_columns(), true);
-  BindingContext context = catalog.create_binding_context();
-  const std::vector<DescriptorPtr>& entries = catalog.get_objects().get_queryable_entries();
-  context.tables = entries;
-  StatementState state(context);
-  state.adds_presence_markers = true;
-  try {
-    const ModificationTarget target(
-        state, {.schema = relation.descriptor->schema, .name = relation.descriptor->name},
-        kUpdatePrivilege);
-    return target.list_updatable_columns();
-  } catch (const SqlError& error) {
-    if (error.sqlstate != SqlState::kObjectNotInPrerequisiteState) throw;
-    return std::nullopt;
-  }
-}
-
-bool is_insertable(const std::optional<std::vector<bool>>& updatable_columns) {
-  return updatable_columns && std::ranges::count(*updatable_columns, true) > 0;
 }
 
 void write_schemata(const CatalogReader& catalog, SystemRows& rows) {
@@ -81,7 +65,9 @@ void write_schemata(const CatalogReader& catalog, SystemRows& rows) {
 
 void write_standard_tables(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    if (!table.has_rows() || !is_accessible(catalog, table, kAnyPrivilege)) continue;
+    if (!table.has_rows() || table.is_materialized_view() ||
+        !is_accessible(catalog, table, kAnyPrivilege))
+      continue;
     const bool is_temporary = table.descriptor->persistence == RelationPersistence::kTemporary;
     add_named_row(catalog, *table.schema, table.name, rows);
     rows.set_fields({{"table_type", is_temporary                ? "LOCAL TEMPORARY"
@@ -146,20 +132,22 @@ void set_column_generation(const CatalogReader& catalog, const RelationObject& t
 
 void write_columns(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    if (!table.has_rows() || !rows.needs_relation(oid, table.name) ||
-        !is_accessible(catalog, table, kColumnPrivileges))
+    if (!table.has_rows() || table.is_materialized_view() ||
+        !rows.needs_relation(oid, table.name) || !is_accessible(catalog, table, kColumnPrivileges))
       continue;
     const auto updatable_columns = list_updatable_columns(catalog, table);
     for (uint32_t index = 0; index < table.count_columns(); ++index) {
       const ColumnDescriptor& column = table.descriptor->columns[index];
-      if (column.is_dropped) continue;
+      if (column.is_dropped || !is_accessible(catalog, table, kColumnPrivileges, {&column, 1}))
+        continue;
       add_named_row(catalog, *table.schema, table.name, rows);
       rows.set_fields(
           {{"column_name", column.name},
            {"ordinal_position", index + 1},
            {"is_nullable", format_flag(!column.is_not_null && !is_not_null_domain(column.type))},
            {"dtd_identifier", std::to_string(index + 1)},
-           {"is_updatable", format_flag(updatable_columns && (*updatable_columns)[index])}});
+           {"is_updatable", format_flag(updatable_columns && index < updatable_columns->size() &&
+                                        (*updatable_columns)[index])}});
       set_column_type(catalog, column.type, rows);
       set_column_generation(catalog, table, index, rows);
     }
@@ -190,7 +178,7 @@ void write_not_null_constraints(
     const CatalogReader& catalog, SystemRows& rows, Privileges privileges,
     absl::FunctionRef<void(const RelationObject&, const ColumnDescriptor&)> finish_row) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    if (table.kind != Kind::kTable || table.is_system() ||
+    if (table.kind != Kind::kTable || table.is_materialized_view() || table.is_system() ||
         !is_accessible(catalog, table, privileges))
       continue;
     for (uint32_t index = 0; index < table.count_columns(); ++index) {
@@ -205,7 +193,9 @@ void write_not_null_constraints(
 
 void write_table_constraints(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, constraint] : catalog.get_objects().constraints) {
-    if (!is_accessible(catalog, *constraint.table, kNonSelectPrivileges)) continue;
+    if (constraint.kind == ConstraintKind::kExclusion ||
+        !is_accessible(catalog, *constraint.table, kNonSelectPrivileges))
+      continue;
     add_named_row(catalog, *constraint.table->schema, constraint.name, rows);
     set_table_name(catalog, *constraint.table, rows);
     const ConstraintTiming timing = constraint.get_timing();
@@ -254,10 +244,11 @@ void write_key_columns(const CatalogReader& catalog, SystemRows& rows) {
       continue;
     const std::vector<uint32_t> columns = list_constraint_columns(constraint);
     for (size_t index = 0; index < columns.size(); ++index) {
+      const ColumnDescriptor& key_column = constraint.table->descriptor->columns[columns[index]];
+      if (!is_accessible(catalog, *constraint.table, kColumnPrivileges, {&key_column, 1})) continue;
       add_named_row(catalog, *constraint.table->schema, constraint.name, rows);
       set_table_name(catalog, *constraint.table, rows);
-      rows.set_fields({{"column_name", constraint.table->descriptor->columns[columns[index]].name},
-                       {"ordinal_position", index + 1}});
+      rows.set_fields({{"column_name", key_column.name}, {"ordinal_position", index + 1}});
       if (constraint.foreign_key == nullptr || constraint.index == nullptr) continue;
       const std::vector<uint32_t> key = list_key_columns(*constraint.index->index);
       const auto column = std::ranges::find(key, constraint.foreign_key->referenced_columns[index]);

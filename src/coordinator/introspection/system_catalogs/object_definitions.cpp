@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
+#include "catalog/policies.h"
+#include "catalog/table_indexes.h"
 #include "common/allocation_tracking.h"
 #include "coordinator/introspection/system_catalogs/oid_aliases.h"
 #include "coordinator/schema/catalog/session_catalog.h"
@@ -28,22 +30,35 @@ const RelationObject* find_named_relation(const CatalogReader& catalog, std::str
   return catalog.find_relation(name.schema, name.name);
 }
 
+DeparseOptions make_deparse_options(const CatalogReader& catalog, bool is_pretty) {
+  return {.is_pretty = is_pretty,
+          .format_type = [&](DataType type) { return catalog.format_type(type); },
+          .format_relation =
+              [&](std::string_view name) {
+                const RelationObject* relation = find_named_relation(catalog, name);
+                return relation == nullptr ? std::string(name) : catalog.format_relation(*relation);
+              },
+          .format_extension_qualifier =
+              std::bind_front(&CatalogReader::format_extension_qualifier, &catalog)};
+}
+
+const ViewDefinition* find_policy_condition(const RelationDescriptor& table,
+                                            std::string_view text) {
+  for (const PolicyDescriptor& policy : table.policies) {
+    for (const ViewDefinition* condition : list_conditions(policy)) {
+      if (!text.empty() && condition->query == text) return condition;
+    }
+  }
+  return nullptr;
+}
+
 DeparsedExpression deparse_text(const CatalogReader& catalog, const RelationDescriptor& table,
                                 std::string_view text, bool is_pretty,
                                 std::optional<DataType> target_type = std::nullopt) {
-  const DeparseOptions options{
-      .is_pretty = is_pretty,
-      .target_type = target_type,
-      .format_type = [&](DataType type) { return catalog.format_type(type); },
-      .format_relation =
-          [&](std::string_view name) {
-            const RelationObject* relation = find_named_relation(catalog, name);
-            return relation == nullptr ? std::string(name) : catalog.format_relation(*relation);
-          },
-      .format_extension_qualifier =
-          std::bind_front(&CatalogReader::format_extension_qualifier, &catalog),
-      .is_trigger_condition =
-          std::ranges::count(table.triggers, text, &TriggerDescriptor::condition) > 0};
+  DeparseOptions options = make_deparse_options(catalog, is_pretty);
+  options.target_type = target_type;
+  options.is_trigger_condition =
+      std::ranges::count(table.triggers, text, &TriggerDescriptor::condition) > 0;
   const std::string expanded_text = expand_definition(catalog, table, text);
   try {
     return deparse_expression(catalog.create_binding_context(), copy_binding_inputs(table, text),
@@ -70,9 +85,12 @@ std::string format_included_columns(const RelationObject& index) {
   return columns.empty() ? "" : " INCLUDE " + format_columns(*index.descriptor, columns);
 }
 
-std::string format_key_options(const IndexKey& key) {
+std::string format_key_options(const CatalogReader& catalog, const IndexKey& key) {
   std::string text = key.collation.empty() ? "" : " COLLATE " + quote_identifier(key.collation);
-  if (!key.operator_class.empty()) text += ' ' + quote_identifier(key.operator_class);
+  if (!key.operator_class.empty()) text += ' ';
+  if (key.operator_class.ends_with("_trgm_ops"))
+    text += catalog.format_extension_qualifier("pg_trgm");
+  if (!key.operator_class.empty()) text += quote_identifier(key.operator_class);
   if (key.is_descending) text += " DESC";
   if (key.has_nulls_first != key.is_descending) {
     text += key.has_nulls_first ? " NULLS FIRST" : " NULLS LAST";
@@ -145,6 +163,24 @@ void collect_columns(const RelationDescriptor& table, const ast::Expression& exp
   for (const auto& argument : expression.arguments) collect_columns(table, argument, columns);
 }
 
+std::string format_exclusion(const CatalogReader& catalog, const RelationObject& relation,
+                             bool is_pretty) {
+  const IndexDescriptor& index = *relation.index;
+  std::vector<std::string> keys;
+  keys.reserve(index.keys.size());
+  for (const IndexKey& key : index.keys) {
+    keys.push_back(fmt::format("{}{} WITH {}",
+                               format_index_column(catalog, relation, keys.size() + 1, is_pretty),
+                               format_key_options(catalog, key), key.tests_overlap ? "&&" : "="));
+  }
+  std::string text = fmt::format("EXCLUDE USING {} ({}){}", get_access_method_name(index),
+                                 fmt::join(keys, ", "), format_included_columns(relation));
+  if (!index.predicate.empty())
+    text += " WHERE (" +
+            deparse_text(catalog, *relation.descriptor, index.predicate, is_pretty).text + ')';
+  return text.append(format_timing(index.timing));
+}
+
 }  // namespace
 
 Value encode_expression_tree(const ExpressionTree& tree) {
@@ -183,6 +219,13 @@ std::string format_expression_tree(const CatalogReader& catalog, const RelationD
   std::vector<std::string> texts;
   texts.reserve(tree.expressions.size());
   for (const std::string& expression : tree.expressions) {
+    if (const ViewDefinition* condition = find_policy_condition(table, expression)) {
+      const PolicyText policy = format_policy_condition(catalog, table, *condition);
+      if (policy.has_subquery) return policy.text;
+      return deparse_expression(catalog.create_binding_context(), table, policy.text,
+                                make_deparse_options(catalog, is_pretty))
+          .text;
+    }
     texts.push_back(deparse_text(catalog, table, expression, is_pretty, target_type).text);
   }
   return fmt::format("{}", fmt::join(texts, ", "));
@@ -238,13 +281,14 @@ std::string format_index(const CatalogReader& catalog, const RelationObject& ind
   keys.reserve(definition.keys.size());
   for (const IndexKey& key : definition.keys) {
     keys.push_back(format_index_column(catalog, index, keys.size() + 1, is_pretty) +
-                   format_key_options(key));
+                   format_key_options(catalog, key));
   }
   std::string text = fmt::format(
-      "CREATE {}INDEX {} ON {} USING {} ({}){}", definition.is_unique ? "UNIQUE " : "",
-      quote_identifier(index.name),
+      "CREATE {}INDEX {} ON {}{} USING {} ({}){}",
+      definition.is_unique && !definition.is_exclusion ? "UNIQUE " : "",
+      quote_identifier(index.name), index.descriptor->is_partitioned() ? "ONLY " : "",
       is_pretty ? catalog.format_relation(table) : format_with_schema(*table.schema, table.name),
-      definition.is_hash ? "hash" : "btree", fmt::join(keys, ", "), format_included_columns(index));
+      get_access_method_name(definition), fmt::join(keys, ", "), format_included_columns(index));
   if (definition.has_equal_nulls) text += " NULLS NOT DISTINCT";
   std::vector<std::string> options;
   options.reserve(definition.storage_options.size() + 1);
@@ -273,6 +317,7 @@ std::string format_constraint(const CatalogReader& catalog, const ConstraintObje
   if (const CheckConstraint* check = constraint.check)
     return format_check(catalog, table, check->expression, check->is_validated, is_pretty);
   const IndexDescriptor& index = *constraint.index->index;
+  if (index.is_exclusion) return format_exclusion(catalog, *constraint.index, is_pretty);
   return fmt::format("{}{} {}{}{}", constraint.index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE",
                      index.has_equal_nulls ? " NULLS NOT DISTINCT" : "",
                      format_columns(table, list_key_columns(index)),

@@ -63,4 +63,12 @@ std::string expand_definition(const CatalogReader& catalog, const RelationDescri
 std::vector<const RelationObject*> list_named_relations(const CatalogReader& catalog,
                                                         std::string_view text);
 
+struct PolicyText {
+  std::string text;
+  bool has_subquery = false;
+};
+// Returns `condition`, which is that of a policy of `table`, with the current names.
+PolicyText format_policy_condition(const CatalogReader& catalog, const RelationDescriptor& table,
+                                   const ViewDefinition& condition);
+
 }  // namespace tessera

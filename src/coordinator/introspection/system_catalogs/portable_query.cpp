@@ -175,6 +175,19 @@ class PortableFormatter {
     return column == joins_.references.end() ? "" : format_join_column(column->second);
   }
 
+  // Returns the schema and a dot if `node` is an operator on text of an extension that is not in
+  // the search path.
+  [[nodiscard]] std::string get_text_operator_qualifier(const ast::Expression& node) const {
+    const Extension* extension = find_text_operator_extension(node.text);
+    if (extension == nullptr ||
+        (node.kind != Syntax::kOperator && node.kind != Syntax::kArrayComparison))
+      return {};
+    const bool has_strings = std::ranges::all_of(node.arguments, [&](const auto& operand) {
+      return get_type(operand) == TypeId::kUnknown || is_collatable_type(get_type(operand));
+    });
+    return has_strings ? catalog_.format_extension_qualifier(extension->name) : "";
+  }
+
   std::string replace_node(const ast::Expression& node) {
     if (std::exchange(unchanged_node_, nullptr) == &node) return {};
     if (const auto argument = argument_types_.extract(&node))
@@ -185,6 +198,11 @@ class PortableFormatter {
       return format_name(parameter_names_[node.integer - 1]);
     if (std::string text = replace_join_column(node); !text.empty()) return text;
     if (node.kind == Syntax::kFunction) return format_call(node);
+    if (const std::string qualifier = get_text_operator_qualifier(node); !qualifier.empty()) {
+      ast::Expression qualified = node;
+      qualified.text = fmt::format("OPERATOR({}{})", qualifier, node.text);
+      return format_unchanged_node(qualified);
+    }
     if (citext_qualifier_.empty() || node.arguments.empty()) return {};
     if (node.arguments[0].kind == Syntax::kRow) return replace_row_comparison(expand_rows(node));
     return is_citext_operation(node) ? replace_citext_operation(node) : split_comparisons(node);

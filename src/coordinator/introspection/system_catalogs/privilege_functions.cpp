@@ -6,6 +6,7 @@
 #include "coordinator/introspection/system_catalogs/oid_aliases.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/state/session_context.h"
+#include "sql/functions/internal_functions.h"
 #include "sql/functions/quoting.h"
 #include "types/array.h"
 
@@ -107,17 +108,19 @@ uint32_t find_object_oid(const CatalogCall& call, size_t index, TypeId alias_typ
   return format_object_name(call.catalog, alias_type, oid).empty() ? 0 : oid;
 }
 
-// The same for the column that follows the relation at `index`.
-bool has_column(const CatalogCall& call, size_t index) {
+// The same, with null, for the column that follows the relation at `index`.
+const ColumnDescriptor* find_argument_column(const CatalogCall& call, size_t index) {
   const RelationObject& table =
       call.catalog.get_objects().relations.at(call.get_object_oid(index, kRegclass));
   const Value& column = call.arguments[index + 1];
   if (call.function.argument_types[index + 1] == kInt2) {
     const int64_t number = column.get_integer();
-    return number >= 1 && number <= table.count_columns() &&
-           !table.descriptor->columns[number - 1].is_dropped;
+    if (number < 1 || number > table.count_columns()) return nullptr;
+    const ColumnDescriptor& result = table.descriptor->columns[number - 1];
+    return result.is_dropped ? nullptr : &result;
   }
-  if (table.descriptor->find_column(column.get_string())) return true;
+  if (const auto column_index = table.descriptor->find_column(column.get_string()))
+    return &table.descriptor->columns[*column_index];
   throw SqlError(SqlState::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
                  column.get_string(), table.name);
 }
@@ -129,7 +132,10 @@ SystemValue test_privilege(const CatalogCall& call) {
   const RoleRights rights = compute_rights(call, object_index);
   const uint32_t oid = find_object_oid(call, object_index, function.alias_type);
   const std::vector<RequestedPrivilege> requests = parse_privileges(call);
-  if (oid == 0 || (function.has_column && !has_column(call, object_index))) return {};
+  if (oid == 0) return {};
+  const ColumnDescriptor* column =
+      function.has_column ? find_argument_column(call, object_index) : nullptr;
+  if (function.has_column && column == nullptr) return {};
   if (function.alias_type == kRegrole)
     return has_role(call.catalog.get_roles(), rights, oid, requests);
   const CatalogSnapshot& objects = call.catalog.get_objects();
@@ -143,7 +149,15 @@ SystemValue test_privilege(const CatalogCall& call) {
     if (type != kNone && !is_row_type(type))
       entry = objects.types.at(get_type_oid(type)).descriptor;
   }
-  if (entry != nullptr) return has_any_privilege(rights, *entry, requests);
+  if (entry != nullptr) {
+    const auto is_granted = [&](const ColumnDescriptor& granted_column) {
+      return has_any_privilege(rights, make_column_entry(*entry, granted_column), requests);
+    };
+    return column != nullptr ? is_granted(*column)
+                             : has_any_privilege(rights, *entry, requests) ||
+                                   (function.name == "has_any_column_privilege" &&
+                                    std::ranges::any_of(entry->columns, is_granted));
+  }
   // Every role can use the other types, the functions and the system schemas.
   return rights.is_superuser() || std::ranges::any_of(requests, [](const auto& request) {
            return !request.needs_grant_option && request.name != "CREATE";
@@ -195,6 +209,31 @@ SystemValue get_default_privileges(const CatalogCall& call) {
   return make_array(items);
 }
 
+SystemValue resolve_acl(const CatalogCall& call) {
+  Row texts;
+  for (const Value& text : ArrayView(call.arguments[0])) {
+    if (text.is_null())
+      throw SqlError(SqlState::kNullValueNotAllowed, "ACL arrays must not contain null values");
+    const AclItem item = parse_acl_item(text.get_string(), call.catalog.get_roles());
+    for (Privileges privilege = 1; privilege <= item.privileges; privilege *= 2) {
+      if ((item.privileges & privilege) == 0) continue;
+      for (const std::string& field :
+           {std::to_string(item.grantor_oid), std::to_string(item.grantee_oid),
+            get_privilege_name(privilege),
+            std::string((item.grant_options & privilege) != 0 ? "t" : "f")})
+        texts.push_back(Value::from_string(field));
+    }
+  }
+  return make_array(texts);
+}
+
+SystemValue test_row_security(const CatalogCall& call) {
+  const RelationObject* table =
+      find_object(call.catalog.get_objects().relations, call.get_object_oid(0, kRegclass));
+  return table != nullptr && table->index == nullptr &&
+         call.catalog.get_current_rights().is_restricted_by(*table->descriptor);
+}
+
 void add_overloads(CatalogFunctionList& list, const PrivilegeFunction& function,
                    std::vector<TypeId> types) {
   const auto add_overload = [&] {
@@ -226,6 +265,9 @@ void add_privilege_functions(CatalogFunctionList& list) {
       }
     }
   }
+  for (const TypeId type : {kText, kOid})
+    list.add_function("row_security_active", {type}, kBool, test_row_security);
+  list.add_function(std::string(kAclResolverName), {kAclitemArray}, kTextArray, resolve_acl);
   list.add_function("acldefault", {kChar, kOid}, kAclitemArray, get_default_privileges);
 }
 

@@ -1,6 +1,9 @@
 // The catalogs of schemas, relations and columns.
 
+#include "catalog/row_expiry.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
+#include "coordinator/introspection/system_catalogs/operator_classes.h"
+#include "coordinator/introspection/system_catalogs/partition_catalogs.h"
 #include "coordinator/introspection/system_catalogs/type_properties.h"
 #include "sql/plan/speculative_update.h"
 #include "sql/planner/table_statistics.h"
@@ -12,7 +15,6 @@ namespace {
 using Kind = RelationObject::Kind;
 
 constexpr uint32_t kHeapMethodOid = 2;
-constexpr uint32_t kBtreeMethodOid = 403;
 constexpr uint32_t kHashMethodOid = 405;
 
 void write_schemas(const CatalogReader& catalog, SystemRows& rows) {
@@ -27,31 +29,45 @@ void write_access_methods(const CatalogReader& /*catalog*/, SystemRows& rows) {
   rows.add_row({{"oid", kHeapMethodOid}, {"amname", "heap"}, {"amtype", 't'}});
   rows.add_row({{"oid", kBtreeMethodOid}, {"amname", "btree"}, {"amtype", 'i'}});
   rows.add_row({{"oid", kHashMethodOid}, {"amname", "hash"}, {"amtype", 'i'}});
+  rows.add_row({{"oid", kGistMethodOid}, {"amname", "gist"}, {"amtype", 'i'}});
+  rows.add_row({{"oid", kGinMethodOid}, {"amname", "gin"}, {"amtype", 'i'}});
 }
 
 Value format_options(const auto& named_values) {
   Row options;
   for (const auto& [name, value] : named_values) {
     // PostgreSQL would refuse it in a dump, so it is shown as a security label.
-    if (name == kSpeculationOptionName) continue;
+    if (name == kSpeculationOptionName || is_expiry_option(name)) continue;
     options.push_back(Value::from_string(fmt::format("{}={}", name, value)));
   }
   return options.empty() ? Value() : make_array(options);
 }
 
+char get_relation_kind(const RelationObject& relation) {
+  if (relation.descriptor->is_partitioned()) return relation.index != nullptr ? 'I' : 'p';
+  return relation.is_materialized_view() ? 'm' : static_cast<char>(relation.kind);
+}
+
 void write_relations(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
     const RelationDescriptor& descriptor = *relation.descriptor;
-    rows.add_row({{"oid", oid},
-                  {"relname", relation.name},
-                  {"relnamespace", relation.schema->oid},
-                  {"relowner", get_owner_oid(descriptor)},
-                  {"relfilenode", relation.kind == Kind::kView ? 0 : oid},
-                  {"relpersistence", static_cast<char>(descriptor.persistence)},
-                  {"relkind", static_cast<char>(relation.kind)},
-                  {"relhasrules", relation.kind == Kind::kView}});
+    rows.add_row(
+        {{"oid", oid},
+         {"relname", relation.name},
+         {"relnamespace", relation.schema->oid},
+         {"relowner", get_owner_oid(descriptor)},
+         {"relfilenode", relation.kind == Kind::kView ? 0 : oid},
+         {"relpersistence", static_cast<char>(descriptor.persistence)},
+         {"relkind", get_relation_kind(relation)},
+         {"relispartition", catalog.get_objects().get_parent_oid(oid) != 0},
+         {"relhassubclass", descriptor.is_partitioned() &&
+                                !descriptor.partitioning.list_children(descriptor.oid).empty()},
+         {"relhasrules", relation.has_query()}});
     if (const IndexDescriptor* index = relation.index) {
-      rows.set_fields({{"relam", index->is_hash ? kHashMethodOid : kBtreeMethodOid},
+      rows.set_fields({{"relam", index->is_gist       ? kGistMethodOid
+                                 : index->is_inverted ? kGinMethodOid
+                                 : index->is_hash     ? kHashMethodOid
+                                                      : kBtreeMethodOid},
                        {"relnatts", index->keys.size() + index->included_columns.size()},
                        {"reloptions", format_options(index->storage_options)}});
       continue;
@@ -65,10 +81,15 @@ void write_relations(const CatalogReader& catalog, SystemRows& rows) {
                      {"relhastriggers", relation.index == nullptr && relation.has_triggers()},
                      {"reloptions", format_options(descriptor.options)}});
     if (relation.kind != Kind::kTable) continue;
+    if (descriptor.is_partition())
+      rows.set_fields({{"relpartbound", fmt::format("{}{}}}", kPartitionBoundPrefix, oid)}});
+    rows.set_fields({{"relrowsecurity", descriptor.has_row_security},
+                     {"relforcerowsecurity", descriptor.forces_row_security}});
     if (const auto statistics = catalog.find_statistics(descriptor))
       rows.set_fields({{"reltuples", double{static_cast<float>(statistics->row_count)}}});
     rows.set_fields(
-        {{"relam", kHeapMethodOid},
+        {{"relam", descriptor.is_partitioned() ? 0 : kHeapMethodOid},
+         {"relispopulated", descriptor.get_view().is_populated},
          {"relhasindex", relation.has_indexes()},
          {"relchecks", descriptor.check_constraints.size()},
          {"relreplident",
@@ -114,6 +135,10 @@ void write_attributes(const CatalogReader& catalog, SystemRows& rows) {
     int number = 0;
     for (const ColumnDescriptor& column : list_attributes(catalog, relation)) {
       write_attribute(oid, ++number, column, rows);
+      if (relation.index == nullptr && relation.descriptor->is_partition() && !column.is_dropped)
+        rows.set_fields({{"attislocal", false}, {"attinhcount", 1}});
+      if (!column.acl.empty() && !column.is_dropped && relation.index == nullptr)
+        rows.set_fields({{"attacl", format_acl(column.acl, catalog.get_roles())}});
     }
   }
 }
@@ -138,7 +163,7 @@ void write_sequences(const CatalogReader& catalog, SystemRows& rows) {
 
 void write_rules(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, relation] : catalog.get_objects().relations) {
-    if (relation.kind != Kind::kView || relation.is_system()) continue;
+    if (!relation.has_query() || relation.is_system()) continue;
     rows.add_values({relation.get_rule_oid(), "_RETURN", oid, '1', 'O', true, "<>",
                      relation.descriptor->get_view().query});
   }

@@ -13,9 +13,10 @@ SystemValue get_expiry_time(const proto::Role& role) {
   return role.has_password_expiry_time() ? SystemValue(role.password_expiry_time()) : SystemValue();
 }
 
-Value format_settings(const proto::Role& role) {
+template <typename Owner>
+Value format_settings(const Owner& owner) {
   Row settings;
-  for (const auto& setting : role.settings())
+  for (const auto& setting : owner.settings())
     settings.push_back(Value::from_string(setting.name() + "=" + setting.value()));
   return settings.empty() ? Value() : make_array(settings);
 }
@@ -32,7 +33,7 @@ void write_roles(const CatalogReader& catalog, SystemRows& rows) {
                   {"rolcanlogin", role.can_log_in()},
                   {"rolreplication", role.can_replicate()},
                   {"rolbypassrls", role.bypasses_row_security()},
-                  {"rolconnlimit", -1},
+                  {"rolconnlimit", get_connection_limit(role)},
                   {"rolpassword",
                    make_optional_text(kShowsPassword ? role.scram_verifier() : kHiddenPassword)},
                   {"rolvaliduntil", get_expiry_time(role)}});
@@ -64,6 +65,19 @@ void write_role_settings(const CatalogReader& catalog, SystemRows& rows) {
   for (const proto::Role& role : catalog.get_roles().get_list().roles()) {
     if (!role.settings().empty()) rows.add_values({0, role.oid(), format_settings(role)});
   }
+  for (const proto::SettingScope& scope : catalog.get_roles().get_list().scopes()) {
+    if (!scope.settings().empty())
+      rows.add_values({scope.database_oid(), scope.role_oid(), format_settings(scope)});
+  }
+}
+
+void write_system_settings(const CatalogReader& catalog, SystemRows& rows) {
+  int number = 0;
+  for (const auto& setting : catalog.get_roles().get_list().system_settings()) {
+    ++number;
+    rows.add_values(
+        {"postgresql.auto.conf", number, number, setting.name(), setting.value(), true});
+  }
 }
 
 }  // namespace
@@ -89,6 +103,10 @@ void add_role_catalogs(SystemTableList& list) {
                    "roleid oid, member oid, grantor oid, admin_option bool", write_memberships);
   list.add_catalog(2964, "pg_db_role_setting", "setdatabase oid, setrole oid, setconfig _text",
                    write_role_settings);
+  list.add_view(kSystemSchemaName, "pg_file_settings",
+                "sourcefile text, sourceline int4, seqno int4, name text, setting text, applied "
+                "bool, error text",
+                write_system_settings);
 }
 
 }  // namespace tessera

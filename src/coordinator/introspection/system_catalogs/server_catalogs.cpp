@@ -2,10 +2,13 @@
 
 #include <absl/strings/numbers.h>
 
+#include "catalog/databases.h"
 #include "coordinator/introspection/system_catalogs/catalog_reader.h"
+#include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/installed_extension.h"
 #include "coordinator/state/session_context.h"
 #include "sql/parser/extension_list.h"
+#include "types/collator.h"
 
 namespace tessera {
 namespace {
@@ -21,7 +24,16 @@ Task<> write_databases(SessionContext& session, SystemRows& rows) {
   const auto catalog = co_await session.system_catalog.load_relation_reader();
   for (const DescriptorPtr& database : co_await session.system_catalog.list_databases()) {
     rows.add_values({database->oid, database->name, get_owner_oid(*database)});
-    rows.set_fields({{"datacl", format_acl(*database, catalog->get_roles())}});
+    rows.set_fields(
+        {{"datacl", format_acl(*database, catalog->get_roles())},
+         {"datconnlimit", get_connection_limit(catalog->get_roles().get_scope(database->oid, 0))}});
+    const Collation collation = get_database_collation(*database);
+    if (has_bits(collation, Collation::kIcu)) {
+      rows.set_fields({{"datlocprovider", 'i'}, {"daticulocale", format_locale(collation)}});
+    } else if (is_linguistic(collation)) {
+      rows.set_fields(
+          {{"datcollate", format_locale(collation)}, {"datctype", format_locale(collation)}});
+    }
   }
 }
 
@@ -36,7 +48,8 @@ void write_extensions(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [schema_oid, schema] : catalog.get_objects().schemas) {
     if (schema.descriptor == nullptr) continue;
     for (const auto& [name, text] : schema.descriptor->options) {
-      const auto [oid, owner_oid] = decode_extension(text);
+      if (is_search_configuration_key(name)) continue;
+      const auto [oid, owner_oid, mapping_code] = decode_extension(text);
       rows.add_values({oid, name, owner_oid, schema_oid, true, find_extension(name)->version});
     }
   }

@@ -202,7 +202,7 @@ Task<> SessionSystemCatalog::load_latest_objects() {
   if (catalog.has_changes()) {
     // The descriptors of unchanged entries keep their addresses.
     std::vector<DescriptorPtr> entries = co_await catalog.list_entries();
-    if (!latest_objects_ || latest_objects_->get_entries() != entries) {
+    if (!latest_objects_ || latest_objects_->get_stored_entries() != entries) {
       latest_objects_ = co_await build_snapshot(session_.loop.event_loop, std::move(entries));
     }
     co_return;

@@ -3,7 +3,10 @@
 #include "coordinator/introspection/system_catalogs/catalog_functions.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/state/session_context.h"
+#include "sql/functions/resolution.h"
+#include "sql/plan/evaluator.h"
 #include "transaction/shard_loads.h"
+#include "types/oid_alias.h"
 
 namespace tessera {
 namespace {
@@ -17,7 +20,8 @@ enum class Parts : uint8_t { kRows, kIndexes, kAll };
 // A primary key has no entries of its own unless it is global.
 void add_storage_ids(const RelationObject& relation, Parts parts, std::vector<RelationId>& ids) {
   const RelationDescriptor& table = *relation.descriptor;
-  if (relation.is_system() || table.kind != RelationKind::kTable) return;
+  // The root has the size of all its partitions.
+  if (relation.is_system() || table.kind != RelationKind::kTable || table.is_partition()) return;
   if (relation.index != nullptr) {
     if (parts == Parts::kIndexes) return;
     ids.push_back(relation.is_primary_key() ? table.primary_key_index_id : relation.index->id);
@@ -55,6 +59,30 @@ Task<Value> fetch_relation_size(SessionContext& session, CatalogCall call) {
   co_return co_await fetch_size(session, std::move(ids));
 }
 
+Task<> write_citus_tables(SessionContext& session, SystemRows& rows) {
+  const auto catalog = co_await session.system_catalog.load_reader();
+  const ScalarFunction& format_size = *resolve_function("pg_size_pretty", std::array{kInt8}).scalar;
+  FunctionContext context{session.transaction.get_format_context()};
+  for (const auto& [oid, relation] : catalog->get_objects().relations) {
+    const RelationDescriptor& table = *relation.descriptor;
+    const bool is_distributed = table.is_hash_distributed();
+    if (relation.kind != RelationObject::Kind::kTable ||
+        (!is_distributed && !table.placement.is_reference))
+      continue;
+    std::vector<RelationId> ids;
+    add_storage_ids(relation, Parts::kAll, ids);
+    const ExpressionPtr size = make_constant(co_await fetch_size(session, std::move(ids)), kInt8);
+    rows.add_values(
+        {make_oid_alias(oid, catalog->format_relation(relation)),
+         is_distributed ? "distributed" : "reference",
+         is_distributed ? table.columns[table.placement.distribution_column].name : "<none>",
+         is_distributed ? 1 : 2,
+         evaluate_constant_expression(*make_call(format_size, {size}), context),
+         is_distributed ? session.loop.cluster_view.get_shard_count() : 1,
+         catalog->get_owner_name(relation), "heap"});
+  }
+}
+
 Task<Value> fetch_database_size(SessionContext& session, CatalogCall call) {
   const bool has_name = call.function.argument_types[0] == kName;
   const Value& argument = call.arguments[0];
@@ -90,6 +118,14 @@ void add_size_functions(CatalogFunctionList& list) {
                             fetch_relation_size<Parts::kAll>);
   list.add_waiting_function("pg_database_size", {kName}, kInt8, fetch_database_size);
   list.add_waiting_function("pg_database_size", {kOid}, kInt8, fetch_database_size);
+}
+
+void add_citus_views(SystemTableList& list) {
+  list.add_session_view("citus_tables",
+                        "table_name regclass, citus_table_type text, distribution_column text, "
+                        "colocation_id int4, table_size text, shard_count int8, table_owner name, "
+                        "access_method name",
+                        write_citus_tables);
 }
 
 }  // namespace tessera

@@ -29,7 +29,11 @@ SystemTable& SystemTableList::add_table(RelationDescriptor descriptor, std::stri
   SystemTable table{.is_view = is_view};
   for (const auto column : absl::StrSplit(std::string(columns), ", ")) {
     const std::vector<std::string> words = absl::StrSplit(column, absl::ByAnyChar(" ="));
-    const DataType type = apply_type_collation(resolve_type_name(words[1]));
+    DataType type = apply_type_collation(resolve_type_name(words[1]));
+    // PostgreSQL declares these with COLLATE "C": the strings of catalog tables and of
+    // information_schema.
+    if (is_collatable_type(type.id) && (!is_view || descriptor.schema != kSystemSchemaName))
+      type.collation = Collation::kC;
     std::optional<std::string_view> text = is_view ? std::nullopt : find_zero_text(type.id);
     if (words.size() > 2) text = words[2];
     const bool is_not_null = !is_view && (text || type.id == TypeId::kName);
@@ -69,28 +73,16 @@ void SystemTableList::add_session_view(std::string_view name, std::string_view c
 const SystemTableList& get_system_tables() {
   static const SystemTableList kList = [] {
     SystemTableList list;
-    for (const auto add_tables : {add_cluster_views,
-                                  add_activity_view,
-                                  add_progress_views,
-                                  add_relation_catalogs,
-                                  add_constraint_catalogs,
-                                  add_trigger_catalogs,
-                                  add_dependency_catalogs,
-                                  add_type_catalogs,
-                                  add_server_catalogs,
-                                  add_role_catalogs,
-                                  add_replication_catalogs,
-                                  add_empty_catalogs,
-                                  add_column_statistics_view,
-                                  add_system_views,
-                                  add_information_schema,
-                                  add_statistics_views,
-                                  add_lock_views,
-                                  add_hot_key_view,
-                                  add_control_node_view,
-                                  add_type_views,
-                                  add_routine_views,
-                                  add_health_views}) {
+    for (const auto add_tables :
+         {add_cluster_views,          add_activity_view,        add_progress_views,
+          add_relation_catalogs,      add_constraint_catalogs,  add_trigger_catalogs,
+          add_dependency_catalogs,    add_type_catalogs,        add_server_catalogs,
+          add_role_catalogs,          add_replication_catalogs, add_empty_catalogs,
+          add_column_statistics_view, add_system_views,         add_information_schema,
+          add_statistics_views,       add_lock_views,           add_hot_key_view,
+          add_control_node_view,      add_type_views,           add_routine_views,
+          add_health_views,           add_policy_catalogs,      add_partition_catalogs,
+          add_text_search_catalogs,   add_citus_views}) {
       add_tables(list);
     }
     return list;

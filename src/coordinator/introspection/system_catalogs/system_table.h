@@ -69,6 +69,7 @@ class SystemTableList {
 };
 
 void add_cluster_views(SystemTableList& list);
+void add_citus_views(SystemTableList& list);
 void add_control_node_view(SystemTableList& list);
 void add_health_views(SystemTableList& list);
 void add_activity_view(SystemTableList& list);
@@ -77,14 +78,18 @@ void add_lock_views(SystemTableList& list);
 void add_column_statistics_view(SystemTableList& list);
 void add_hot_key_view(SystemTableList& list);
 void add_empty_catalogs(SystemTableList& list);
+void add_text_search_catalogs(SystemTableList& list);
 void add_relation_catalogs(SystemTableList& list);
 void add_constraint_catalogs(SystemTableList& list);
+void add_policy_catalogs(SystemTableList& list);
+void add_partition_catalogs(SystemTableList& list);
 void add_trigger_catalogs(SystemTableList& list);
 void add_dependency_catalogs(SystemTableList& list);
 void add_type_catalogs(SystemTableList& list);
 void add_type_views(SystemTableList& list);
 void add_routine_views(SystemTableList& list);
 void add_replication_catalogs(SystemTableList& list);
+void add_subscription_catalogs(SystemTableList& list);
 void add_role_catalogs(SystemTableList& list);
 void add_server_catalogs(SystemTableList& list);
 void add_system_views(SystemTableList& list);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include "catalog/row_expiry.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/routines/sequences/sequence_functions.h"
 #include "coordinator/state/session_context.h"
@@ -15,7 +16,7 @@ using Kind = RelationObject::Kind;
 
 void write_tables(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    if (table.kind != Kind::kTable) continue;
+    if (table.kind != Kind::kTable || table.is_materialized_view()) continue;
     rows.add_values({table.schema->name,
                      table.name,
                      catalog.get_owner_name(table),
@@ -23,24 +24,15 @@ void write_tables(const CatalogReader& catalog, SystemRows& rows) {
                      table.has_indexes(),
                      false,
                      table.has_triggers(),
-                     false});
+                     table.descriptor->has_row_security});
   }
 }
 
 // The counters are not kept, and are NULL.
-template <bool kIncludesSystemTables>
 void write_table_statistics(const CatalogReader& catalog, SystemRows& rows) {
   for (const auto& [oid, table] : catalog.get_objects().relations) {
-    if (table.kind != Kind::kTable || (table.is_system() && !kIncludesSystemTables)) continue;
+    if (table.kind != Kind::kTable) continue;
     rows.add_values({oid, table.schema->name, table.name});
-  }
-}
-
-void write_index_statistics(const CatalogReader& catalog, SystemRows& rows) {
-  for (const auto& [oid, index] : catalog.get_objects().relations) {
-    if (index.kind != Kind::kIndex || index.is_system()) continue;
-    rows.add_values(
-        {index.descriptor->oid, oid, index.schema->name, index.descriptor->name, index.name});
   }
 }
 
@@ -60,6 +52,19 @@ void write_views(const CatalogReader& catalog, SystemRows& rows) {
     if (view.kind != Kind::kView) continue;
     rows.add_values({view.schema->name, view.name, catalog.get_owner_name(view)});
     if (!view.is_system()) rows.set_fields({{"definition", format_view(catalog, view)}});
+  }
+}
+
+void write_materialized_views(const CatalogReader& catalog, SystemRows& rows) {
+  for (const auto& [oid, view] : catalog.get_objects().relations) {
+    if (!view.is_materialized_view()) continue;
+    rows.add_values({view.schema->name,
+                     view.name,
+                     catalog.get_owner_name(view),
+                     {},
+                     view.has_indexes(),
+                     view.descriptor->get_view().is_populated,
+                     format_view(catalog, view)});
   }
 }
 
@@ -97,6 +102,8 @@ std::vector<std::string> list_distribution_commands(const RelationObject& table)
   const RelationDescriptor& descriptor = *table.descriptor;
   const std::string name = format_with_schema(*table.schema, table.name);
   std::vector<std::string> commands;
+  // It gets them from its root.
+  if (descriptor.is_partition()) return commands;
   if (descriptor.is_hash_distributed()) {
     commands.push_back(fmt::format(
         "SELECT create_distributed_table({}, {})", quote_literal(name),
@@ -109,6 +116,12 @@ std::vector<std::string> list_distribution_commands(const RelationObject& table)
     if (!column.is_escrow || column.is_dropped || descriptor.is_key_column(index)) continue;
     commands.push_back(fmt::format("ALTER TABLE {} ALTER COLUMN {} SET (escrow = true)", name,
                                    quote_identifier(column.name)));
+  }
+  if (const auto expiry = parse_row_expiry(descriptor)) {
+    commands.push_back(fmt::format("ALTER TABLE {} SET ({} = {}, {} = {})", name,
+                                   kExpiryColumnOption,
+                                   quote_literal(descriptor.columns[expiry->column_index].name),
+                                   kExpiryAgeOption, quote_literal(expiry->age)));
   }
   return commands;
 }
@@ -142,6 +155,11 @@ void add_system_views(SystemTableList& list) {
   list.add_view(kSystemSchemaName, "pg_indexes",
                 "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
                 write_indexes);
+  list.add_view(
+      kSystemSchemaName, "pg_matviews",
+      "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, "
+      "ispopulated bool, definition text",
+      write_materialized_views);
   list.add_view(kSystemSchemaName, "pg_views",
                 "schemaname name, viewname name, viewowner name, definition text", write_views);
   list.add_session_view(
@@ -155,20 +173,7 @@ void add_system_views(SystemTableList& list) {
       "relid oid, schemaname name, relname name, heap_blks_read int8, heap_blks_hit int8, "
       "idx_blks_read int8, idx_blks_hit int8, toast_blks_read int8, toast_blks_hit int8, "
       "tidx_blks_read int8, tidx_blks_hit int8",
-      write_table_statistics<true>);
-  list.add_view(
-      kSystemSchemaName, "pg_stat_user_tables",
-      "relid oid, schemaname name, relname name, seq_scan int8, seq_tup_read int8, "
-      "idx_scan int8, idx_tup_fetch int8, n_tup_ins int8, n_tup_upd int8, n_tup_del int8, "
-      "n_tup_hot_upd int8, n_live_tup int8, n_dead_tup int8, n_mod_since_analyze int8, "
-      "n_ins_since_vacuum int8, last_vacuum timestamptz, last_autovacuum timestamptz, "
-      "last_analyze timestamptz, last_autoanalyze timestamptz, vacuum_count int8, "
-      "autovacuum_count int8, analyze_count int8, autoanalyze_count int8",
-      write_table_statistics<false>);
-  list.add_view(kSystemSchemaName, "pg_stat_user_indexes",
-                "relid oid, indexrelid oid, schemaname name, relname name, indexrelname name, "
-                "idx_scan int8, idx_tup_read int8, idx_tup_fetch int8",
-                write_index_statistics);
+      write_table_statistics);
   list.add_view(kSystemSchemaName, "tessera_tables",
                 "table_name regclass, table_type text, distribution_column name, "
                 "shard_id int8, command text",

@@ -24,8 +24,10 @@ std::string format_trigger_call(const CatalogReader& catalog, const TriggerDescr
     argument = "'" + absl::StrReplaceAll(argument, {{"'", "''"}}) + "'";
   return fmt::format(
       "EXECUTE FUNCTION {}({})",
-      format_routine_name(catalog, catalog.get_objects().routines.at(trigger.function_oid),
-                          /*includes_types=*/false),
+      is_text_vector_trigger(trigger)
+          ? std::string(get_builtin_trigger_name(trigger.function_oid))
+          : format_routine_name(catalog, catalog.get_objects().routines.at(trigger.function_oid),
+                                /*includes_types=*/false),
       fmt::join(arguments, ", "));
 }
 
@@ -39,6 +41,7 @@ void write_pg_trigger(const CatalogReader& catalog, SystemRows& rows) {
       for (const std::string& argument : trigger.arguments) arguments += argument + '\0';
       rows.add_row({{"oid", trigger.oid},
                     {"tgrelid", oid},
+                    {"tgparentid", catalog.get_objects().get_parent_oid(trigger.oid)},
                     {"tgname", trigger.name},
                     {"tgfoid", trigger.function_oid},
                     {"tgtype", uint32_t{trigger.type}},

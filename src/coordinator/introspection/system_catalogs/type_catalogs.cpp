@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "catalog/entry_types.h"
 #include "coordinator/introspection/system_catalogs/function_list.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/routine_catalogs.h"
@@ -9,8 +10,10 @@
 #include "sql/binder/domains.h"
 #include "sql/functions/registry.h"
 #include "types/array.h"
+#include "types/collator.h"
 #include "types/defined_types.h"
 #include "types/oid_alias.h"
+#include "types/range.h"
 
 namespace tessera {
 namespace {
@@ -24,6 +27,7 @@ char get_type_kind(const TypeInfo& type) {
   if (type.category == TypeCategory::kEnum) return 'e';
   if (type.category == TypeCategory::kComposite) return 'c';
   if (type.category == TypeCategory::kDomain) return 'd';
+  if (type.category == TypeCategory::kRange) return 'r';
   return type.category == TypeCategory::kPseudo || type.id == TypeId::kUnknown ? 'p' : 'b';
 }
 
@@ -45,6 +49,13 @@ void set_domain_fields(const CatalogReader& catalog, const DomainDefinition& dom
   rows.set_fields(
       {{"typdefaultbin", encode_expression_tree({{domain.default_expression}, 0, domain.oid})},
        {"typdefault", format_column_default(catalog, make_domain_table(domain), 0)}});
+}
+
+void write_ranges(const CatalogReader& /*catalog*/, SystemRows& rows) {
+  for (const TypeInfo& type : get_all_types()) {
+    if (is_range_type(type.id))
+      rows.add_values({type.oid, get_type_oid(get_range_subtype(type.id))});
+  }
 }
 
 void write_types(const CatalogReader& catalog, SystemRows& rows) {
@@ -82,6 +93,25 @@ void write_types(const CatalogReader& catalog, SystemRows& rows) {
       rows.set_fields({{"typacl", format_acl(*entry, catalog.get_roles())}});
     if (is_domain_type(type.id)) set_domain_fields(catalog, get_domain_definition(type.id), rows);
   }
+  // The row types of system relations exist only here, for tools that follow pg_class.reltype.
+  const TypeInfo& record = get_type_info(TypeId::kRecord);
+  for (const auto& [oid, relation] : catalog.get_objects().relations) {
+    if (!relation.is_system()) continue;
+    rows.add_row({{"oid", make_type_identity(*relation.descriptor).oid},
+                  {"typname", relation.name},
+                  {"typnamespace", relation.schema->oid},
+                  {"typlen", -1},
+                  {"typtype", 'c'},
+                  {"typcategory", 'C'},
+                  {"typdelim", ','},
+                  {"typinput", make_io_function(record, "in")},
+                  {"typoutput", make_io_function(record, "out")},
+                  {"typreceive", make_io_function(record, "recv")},
+                  {"typsend", make_io_function(record, "send")},
+                  {"typalign", 'd'},
+                  {"typstorage", 'x'},
+                  {"typrelid", oid}});
+  }
   // No value has this type, but tools look it up.
   rows.add_row({{"oid", 2281},
                 {"typname", "internal"},
@@ -115,6 +145,16 @@ void write_collations(const CatalogReader& /*catalog*/, SystemRows& rows) {
   rows.add_row({{"oid", kDefaultCollationOid}, {"collname", "default"}, {"collprovider", 'd'}});
   for (const auto& [oid, name] : {std::pair(kCCollationOid, "C"), {kCCollationOid + 1, "POSIX"}}) {
     rows.add_row({{"oid", oid}, {"collname", name}, {"collcollate", name}, {"collctype", name}});
+  }
+  for (const Collation collation : list_installed_collations()) {
+    const std::string locale = format_locale(collation);
+    rows.add_row({{"oid", static_cast<uint32_t>(collation)},
+                  {"collname", format_linguistic_name(collation)}});
+    if (has_bits(collation, Collation::kIcu)) {
+      rows.set_fields({{"collprovider", 'i'}, {"colliculocale", locale}});
+    } else {
+      rows.set_fields({{"collencoding", 6}, {"collcollate", locale}, {"collctype", locale}});
+    }
   }
 }
 
@@ -199,6 +239,11 @@ void add_type_catalogs(SystemTableList& list) {
       "oprcanhash bool, oprleft oid, oprright oid, oprresult oid, oprcom oid, oprnegate oid, "
       "oprcode regproc, oprrest regproc, oprjoin regproc",
       write_operators);
+  list.add_catalog(
+      3541, "pg_range",
+      "rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid, "
+      "rngcanonical regproc, rngsubdiff regproc",
+      write_ranges);
   list.add_catalog(
       2612, "pg_language",
       "oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, "

@@ -37,6 +37,7 @@ inline TypeProperties get_type_properties(const TypeInfo& type) {
 }
 
 inline uint32_t get_collation_oid(DataType type) {
+  if (is_linguistic(type.collation)) return static_cast<uint32_t>(make_implicit(type.collation));
   if (!has_ascii_letters(type.collation))
     return get_type_properties(get_type_info(type.id)).collation_oid;
   return type.collation == Collation::kPosix ? kCCollationOid + 1 : kCCollationOid;

@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
+#include "catalog/policies.h"
 #include "coordinator/introspection/system_catalogs/object_definitions.h"
 #include "coordinator/introspection/system_catalogs/portable_query.h"
 #include "coordinator/introspection/system_catalogs/record_use_printer.h"
@@ -334,6 +335,45 @@ std::string unpin_overloads(const CatalogReader& catalog, const RelationDescript
 }
 
 }  // namespace
+
+PolicyText format_policy_condition(const CatalogReader& catalog, const RelationDescriptor& table,
+                                   const ViewDefinition& condition) {
+  BindingContext context = catalog.create_binding_context();
+  context.tables = catalog.get_objects().get_queryable_entries();
+  const RelationDescriptor owner = make_condition_owner(table, condition);
+  const ast::Statement stored_query{
+      .node = parse_query_text(expand_definition(catalog, owner, condition.query))};
+  const ast::SelectStatement query =
+      parse_query_text(QueryPrinter(catalog, owner, stored_query).print_query(context));
+  const ast::FromItem& item = query.from.at(0);
+  // The aliases are the names that the table and its columns had when the policy was defined.
+  std::map<std::string_view, std::string_view> column_names;
+  auto alias = item.column_aliases.begin();
+  for (const ColumnDescriptor& column : table.columns) {
+    if (column.is_dropped) continue;
+    column_names[alias != item.column_aliases.end() ? *alias++ : column.name] = column.name;
+  }
+  PolicyText result;
+  const auto use_current_name = [&](const ast::Expression& node) {
+    result.has_subquery |= node.subquery != nullptr;
+    if (node.kind == ast::ExpressionKind::kStar) return format_name(table.name) + ".*";
+    if (node.kind != ast::ExpressionKind::kColumn) return std::string();
+    const auto name = column_names.find(node.text);
+    return format_name(name != column_names.end() ? name->second : table.name);
+  };
+  result.text = format_expression(*query.where, {.replace_expression = use_current_name});
+  if (!result.has_subquery) return result;
+  result.text = format_expression(*query.where);
+  if (!item.alias.empty()) {
+    std::vector<std::string> aliases;
+    for (const std::string& name : item.column_aliases) aliases.push_back(format_name(name));
+    result.text = fmt::format("(SELECT {} FROM (SELECT {}.*) {}{})", result.text,
+                              format_name(table.name), format_name(item.alias),
+                              aliases.empty() ? "" : fmt::format("({})", fmt::join(aliases, ", ")));
+  }
+  result.text = remove_unneeded_quotes(result.text);
+  return result;
+}
 
 std::string format_view(const CatalogReader& catalog, const RelationObject& view) {
   BindingContext context = catalog.create_binding_context();

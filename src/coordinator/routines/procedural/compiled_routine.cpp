@@ -55,16 +55,13 @@ Task<std::shared_ptr<CompiledRoutine>> load_routine(SessionContext& session,
 }
 
 void share_statement(SessionContext& session, CompiledRoutine& routine, const EmbeddedSql& sql,
-                     const CachedStatement& statement) {
+                     std::shared_ptr<const CachedStatement> statement) {
   CompiledRoutine::SharedStatement& shared = routine.statements[&sql];
-  const size_t weight =
-      std::max(shared.weight, statement.charged_size / PlanCache::kPlanBytesPerTextByte);
+  const size_t weight = std::max(
+      shared.weight, get_uncharged_size(*statement->compiled) / PlanCache::kPlanBytesPerTextByte);
   if (routine.is_cached) add_cache_weight(session.loop.routine_cache, weight - shared.weight);
-  shared = {statement, session.loop.descriptor_cache.get_generation(),
+  shared = {std::move(statement), session.loop.descriptor_cache.get_generation(),
             session.catalog.get_scope_id(), weight};
-  shared.statement.charged_size = 0;
-  // The caller can plan its own statement again, with uncommitted DDL or another search_path.
-  shared.statement.statement = std::make_shared<PreparedStatement>(*statement.statement);
 }
 
 }  // namespace tessera::procedural

@@ -20,6 +20,9 @@
 namespace tessera::procedural {
 namespace {
 
+// A call of a long routine may run only a few of its statements.
+constexpr size_t kMaxReservedStatementCount = 14;
+
 class FirstRowSink final : public RowSink {
  public:
   explicit FirstRowSink(Row& row) : row_(row) {}
@@ -95,6 +98,15 @@ bool is_undoable_statement(const CompiledStatement& compiled) {
          compiled.find_node<ast::DoStatement>() != nullptr;
 }
 
+bool has_transition_table_name(const SessionContext& session, const CompiledStatement& compiled) {
+  const TransitionTables* tables = session.statement->transition_tables;
+  return tables != nullptr &&
+         std::ranges::any_of(tables->get_descriptors(), [&](const DescriptorPtr& table) {
+           return std::ranges::count(compiled.syntax->referenced_tables, table->name,
+                                     &ast::TableName::name) > 0;
+         });
+}
+
 void append_sql_context(SqlError& error, std::string_view text) {
   // The client would apply it to its own statement.
   error.position = 0;
@@ -112,19 +124,18 @@ void append_error_context(SqlError& error, std::string_view line) {
 }
 
 Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) {
-  CachedStatement& cached = get_statement(sql);
-  if (try_bind_elements(cached)) {
-    const Expression& root = *cached.simple_expression->element_root;
+  StatementUse& use = get_statement(sql);
+  if (try_bind_elements(*use.cached)) {
+    const Expression& root = *use.cached->simple_expression->element_root;
     co_return TypedValue{co_await evaluator_.evaluate_expression(root), root.type};
   }
-  while (!try_bind_parameters(cached, evaluator_.get_parameters()))
-    co_await compile_statement(sql, cached);
-  if (const SimpleExpression* simple = cached.simple_expression.get())
+  while (!try_bind_parameters(*use.cached, evaluator_.get_parameters()))
+    co_await compile_statement(sql, use);
+  if (const SimpleExpression* simple = use.cached->simple_expression.get())
     co_return TypedValue{co_await evaluator_.evaluate_expression(*simple->root),
                          simple->root->type};
-  SqlResult result = co_await read_first_row(
-      make_portal(cached.statement, evaluator_.get_parameters(), cached.parameter_types),
-      /*max_row_count=*/2, /*is_expression=*/true);
+  SqlResult result = co_await read_first_row(use.create_portal(evaluator_.get_parameters()),
+                                             /*max_row_count=*/2, /*is_expression=*/true);
   const std::vector<ResultColumn>& columns = result.compiled->result_columns;
   if (columns.size() != 1)
     throw SqlError(SqlState::kSyntaxError, "query returned {} columns", columns.size());
@@ -135,7 +146,7 @@ Task<TypedValue> EmbeddedSqlRunner::evaluate_expression(const EmbeddedSql& sql) 
 }
 
 std::optional<TypedValue> EmbeddedSqlRunner::try_evaluate_arithmetic(const EmbeddedSql& sql) {
-  const CachedStatement& cached = get_statement(sql);
+  const CachedStatement& cached = *get_statement(sql).cached;
   const SimpleExpression* simple = cached.simple_expression.get();
   if (simple == nullptr || !simple->is_arithmetic ||
       !try_bind_parameters(cached, evaluator_.get_parameters()))
@@ -173,7 +184,7 @@ Task<Value> EmbeddedSqlRunner::evaluate_as_type(const EmbeddedSql& sql, DataType
 
 Task<> EmbeddedSqlRunner::assign_expression(const Target& target, const EmbeddedSql& sql) {
   // A loop of `a := a || x` would otherwise take quadratic time.
-  const CachedStatement& cached = get_statement(sql);
+  const CachedStatement& cached = *get_statement(sql).cached;
   const SimpleExpression* simple = cached.simple_expression.get();
   if (simple != nullptr && simple->appended_array_index &&
       cached.parameters[*simple->appended_array_index] == target &&
@@ -235,7 +246,7 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
       !subscripts[0].is_slice && variables_.try_set_element(target, parameters[1], parameters[2]))
     co_return;
   parameters[0] = variables_.get_value(target).value;
-  CachedStatement& cached = element_assignments_[subscripts.data()];
+  ElementAssignment& cached = element_assignments_[subscripts.data()];
   if (cached.parameter_types != types) {
     ast::Expression assignment = make_parameter_syntax(types.size());
     for (; !steps.empty(); steps.pop_back()) {
@@ -248,9 +259,9 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
     const auto source = std::make_shared<ParsedText>();
     source->statements.push_back(
         {.node = ast::SelectStatement{.items = {{.expression = std::move(assignment)}}}});
-    store_statement(co_await compiler_.compile_statement(source, source->statements.data(), types,
-                                                         ParameterPolicy::kDeclaredOnly),
-                    cached);
+    cached.statement = co_await compiler_.compile_statement(source, source->statements.data(),
+                                                            types, ParameterPolicy::kDeclaredOnly);
+    charge_statement(*cached.statement, cached.charged_size);
     cached.parameter_types = std::move(types);
   }
   SqlResult result =
@@ -259,44 +270,57 @@ Task<> EmbeddedSqlRunner::assign_element(const Target& target,
   co_await variables_.assign_value(target, container);
 }
 
-CachedStatement& EmbeddedSqlRunner::get_statement(const EmbeddedSql& sql) {
-  CachedStatement& cached = statements_[&sql];
-  if (cached.source) return cached;
+Portal EmbeddedSqlRunner::StatementUse::create_portal(Row parameters) {
+  if (!prepared) {
+    prepared = std::make_shared<PreparedStatement>(cached->compiled, catalog_generation,
+                                                   /*has_fixed_result=*/false);
+  }
+  return make_portal(prepared, std::move(parameters), cached->parameter_types);
+}
+
+EmbeddedSqlRunner::StatementUse& EmbeddedSqlRunner::get_statement(const EmbeddedSql& sql) {
+  if (statements_.empty())
+    statements_.reserve(std::min(routine_.statements.size(), kMaxReservedStatementCount));
+  StatementUse& use = statements_[&sql];
+  if (use.cached) return use;
   const auto entry = routine_.statements.find(&sql);
-  if (entry == routine_.statements.end()) return cached;
+  if (entry == routine_.statements.end()) {
+    use.cached = std::make_shared<CachedStatement>();
+    return use;
+  }
   const CompiledRoutine::SharedStatement& shared = entry->second;
-  const auto& compiled = shared.statement.statement->compiled;
-  const uint64_t generation = session_.catalog.get_generation();
+  const CachedStatement& cached = *shared.statement;
+  use.catalog_generation = session_.catalog.get_generation();
   const bool is_current =
-      generation != 0 &&
+      use.catalog_generation != 0 &&
       shared.cache_generation == session_.loop.descriptor_cache.get_generation() &&
       shared.scope_id == session_.catalog.get_scope_id() &&
-      std::ranges::none_of(compiled->statistics_uses, &StatisticsUse::is_outdated);
-  // The plan can be that of another trigger, for which such a name means a stored table.
-  if (const TransitionTables* tables = session_.statement->transition_tables) {
-    const std::vector<ast::TableName>& names = compiled->syntax->referenced_tables;
-    for (const DescriptorPtr& table : tables->get_descriptors()) {
-      if (std::ranges::count(names, table->name, &ast::TableName::name) > 0) return cached;
-    }
+      std::ranges::none_of(cached.compiled->statistics_uses, &StatisticsUse::is_outdated);
+  if (has_transition_table_name(session_, *cached.compiled)) {
+    // The plan can be that of another trigger, for which such a name means a stored table.
+    use.cached = std::make_shared<CachedStatement>();
+  } else {
+    use.cached = is_current ? shared.statement
+                            : std::make_shared<CachedStatement>(cached.source, cached.parameters);
   }
-  cached = shared.statement;
-  cached.statement = is_current ? std::make_shared<PreparedStatement>(compiled, generation,
-                                                                      /*has_fixed_result=*/false)
-                                : nullptr;
-  return cached;
+  return use;
 }
 
 bool EmbeddedSqlRunner::try_bind_parameters(
     const CachedStatement& cached, Row& parameters,
     std::span<const SimpleExpression::ElementRead> unread_arrays) const {
-  if (!cached.statement) return false;
+  if (!cached.compiled) return false;
   parameters.clear();
+  parameters.reserve(cached.parameters.size());
   for (const Target& parameter : cached.parameters) {
     TypedValue current = std::ranges::count(unread_arrays, parameters.size(),
                                             &SimpleExpression::ElementRead::parameter_index) > 0
                              ? TypedValue{{}, variables_.get_type(parameter)}
                              : variables_.get_value(parameter);
-    if (!is_same_type(current.type, cached.parameter_types[parameters.size()])) return false;
+    const DataType planned_type = cached.parameter_types[parameters.size()];
+    if (!is_same_type(current.type, planned_type) ||
+        current.type.collation != planned_type.collation)
+      return false;
     parameters.push_back(std::move(current.value));
   }
   return true;
@@ -334,32 +358,30 @@ Task<> EmbeddedSqlRunner::parse_statement(const EmbeddedSql& sql, CachedStatemen
   cached.source = source;
 }
 
-void EmbeddedSqlRunner::store_statement(PreparedStatementPtr statement, CachedStatement& cached) {
-  const size_t byte_count = get_uncharged_size(*statement->compiled);
-  plan_charge_.set_size(plan_charge_.get_size() - cached.charged_size + byte_count);
-  cached.charged_size = byte_count;
-  cached.statement = std::move(statement);
+void EmbeddedSqlRunner::charge_statement(const PreparedStatement& statement, size_t& charged_size) {
+  const size_t byte_count = get_uncharged_size(*statement.compiled);
+  plan_charge_.set_size(plan_charge_.get_size() - charged_size + byte_count);
+  charged_size = byte_count;
 }
 
-Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatement& cached) {
+Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, StatementUse& use) {
   try {
-    if (!cached.source) co_await parse_statement(sql, cached);
-    std::vector<DataType> types;
-    types.reserve(cached.parameters.size());
-    for (const Target& parameter : cached.parameters)
+    const auto cached =
+        std::make_shared<CachedStatement>(use.cached->source, use.cached->parameters);
+    if (!cached->source) co_await parse_statement(sql, *cached);
+    std::vector<DataType>& types = cached->parameter_types;
+    types.reserve(cached->parameters.size());
+    for (const Target& parameter : cached->parameters)
       types.push_back(variables_.get_value(parameter).type);
-    store_statement(
-        co_await compiler_.compile_statement(cached.source, cached.source->statements.data(), types,
-                                             ParameterPolicy::kDeclaredOnly),
-        cached);
-    cached.statement->has_fixed_result = false;
-    cached.parameter_types = std::move(types);
-    cached.simple_expression =
-        analyze_simple_expression(*cached.statement->compiled, cached.parameter_types);
-    const PreparedStatement& statement = *cached.statement;
-    if (statement.compiled->is_cacheable && !statement.compiled->plan_memory.charge &&
-        statement.catalog_generation != 0 &&
-        statement.catalog_generation == session_.catalog.get_generation())
+    const PreparedStatementPtr statement = co_await compiler_.compile_statement(
+        cached->source, cached->source->statements.data(), types, ParameterPolicy::kDeclaredOnly);
+    statement->has_fixed_result = false;
+    cached->compiled = statement->compiled;
+    cached->simple_expression = analyze_simple_expression(*cached->compiled, types);
+    charge_statement(*statement, use.charged_size);
+    use = {cached, statement->catalog_generation, statement, use.charged_size};
+    if (cached->compiled->is_cacheable && !cached->compiled->plan_memory.charge &&
+        use.catalog_generation != 0 && use.catalog_generation == session_.catalog.get_generation())
       share_statement(session_, routine_, sql, cached);
   } catch (SqlError& error) {
     append_sql_context(error, sql.text);
@@ -368,10 +390,10 @@ Task<> EmbeddedSqlRunner::compile_statement(const EmbeddedSql& sql, CachedStatem
 }
 
 Task<Portal> EmbeddedSqlRunner::create_portal(const EmbeddedSql& sql) {
-  CachedStatement& cached = get_statement(sql);
+  StatementUse& use = get_statement(sql);
   Row parameters;
-  while (!try_bind_parameters(cached, parameters)) co_await compile_statement(sql, cached);
-  co_return make_portal(cached.statement, std::move(parameters), cached.parameter_types);
+  while (!try_bind_parameters(*use.cached, parameters)) co_await compile_statement(sql, use);
+  co_return use.create_portal(std::move(parameters));
 }
 
 Task<Portal> EmbeddedSqlRunner::create_portal(const DynamicSql& sql) {
@@ -417,7 +439,7 @@ Task<TargetList> EmbeddedSqlRunner::resolve_call_targets(const EmbeddedSql& sql,
   // The targets would not fit a procedure that replaces this one before the call starts.
   portal.statement->has_fixed_result = true;
   const CompiledCall& call = *portal.statement->compiled->call;
-  const TargetList& parameters = get_statement(sql).parameters;
+  const TargetList& parameters = get_statement(sql).cached->parameters;
   TargetList targets;
   for (size_t index = 0; index < call.argument_syntax.size(); ++index) {
     if (!call.procedure->routine->get_routine().is_output(index)) continue;

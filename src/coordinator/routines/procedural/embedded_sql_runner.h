@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <vector>
@@ -64,8 +64,30 @@ class EmbeddedSqlRunner {
   void end_statement();
 
  private:
-  // Returns the entry of `statements_`, which starts as a copy of a current shared one.
-  CachedStatement& get_statement(const EmbeddedSql& sql);
+  // A static statement or an expression, as this call of the routine uses it.
+  struct StatementUse {
+    // Never null. Other calls can share it.
+    std::shared_ptr<const CachedStatement> cached;
+    // SessionCatalog::get_generation when `cached` was known to be current.
+    uint64_t catalog_generation = 0;
+    // Null until a portal needs it. It is private, because a portal can plan it again with
+    // uncommitted DDL or another search_path.
+    PreparedStatementPtr prepared;
+    // Its part of `plan_charge_`.
+    size_t charged_size = 0;
+
+    // `parameters` have the types of `cached`.
+    Portal create_portal(Row parameters);
+  };
+  struct ElementAssignment {
+    PreparedStatementPtr statement;
+    std::vector<DataType> parameter_types;
+    size_t charged_size = 0;
+  };
+
+  // Returns the entry of `statements_`, which starts with the routine's shared statement. The
+  // reference is valid until a call for another `sql`.
+  StatementUse& get_statement(const EmbeddedSql& sql);
   // Stores the current values in `parameters`. Returns false if `cached` needs compile_statement.
   // `unread_arrays` get NULL.
   bool try_bind_parameters(const CachedStatement& cached, Row& parameters,
@@ -73,9 +95,9 @@ class EmbeddedSqlRunner {
   // Sets the parameters of SimpleExpression::element_root, if that avoids the copy of an array.
   bool try_bind_elements(const CachedStatement& cached);
   Task<> parse_statement(const EmbeddedSql& sql, CachedStatement& cached);
-  Task<> compile_statement(const EmbeddedSql& sql, CachedStatement& cached);
-  // Stores the newly compiled `statement` in `cached`, and charges it.
-  void store_statement(PreparedStatementPtr statement, CachedStatement& cached);
+  Task<> compile_statement(const EmbeddedSql& sql, StatementUse& use);
+  // Charges the newly compiled `statement` in place of the one that `charged_size` is for.
+  void charge_statement(const PreparedStatement& statement, size_t& charged_size);
   Task<uint64_t> dispatch_portal(Portal& portal, RowSink& sink, size_t max_row_count);
 
   SessionContext& session_;
@@ -84,9 +106,9 @@ class EmbeddedSqlRunner {
   VariableStore& variables_;
   ScalarEvaluator& evaluator_;
   StatementCompiler& compiler_;
-  absl::node_hash_map<const EmbeddedSql*, CachedStatement> statements_;
+  absl::flat_hash_map<const EmbeddedSql*, StatementUse> statements_;
   // For assign_element, by the first subscript.
-  absl::node_hash_map<const Indirection*, CachedStatement> element_assignments_;
+  absl::flat_hash_map<const Indirection*, ElementAssignment> element_assignments_;
   // For the statements that this call has compiled.
   AccountCharge plan_charge_;
 };

@@ -47,7 +47,7 @@ Interpreter::Interpreter(SessionContext& session, CompiledRoutine& routine, cons
       can_end_transaction_(!call.is_atomic &&
                            (block_.can_end_in_routine() || nonatomic_caller_ != nullptr)),
       scope_(session, call.caller),
-      evaluator_(session),
+      evaluator_(session, &routine.builtin_conversions),
       variables_(session, routine_, evaluator_),
       sql_(session, *session.commands, routine, variables_, evaluator_) {
   session.statement->inherited_snapshot = call.snapshot;
@@ -121,6 +121,9 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Block& block) {
     initialized_variable_ = &variable;
     variables_.reset_value(index);
     // A domain can forbid the initial NULL.
+    if (!variable.cursor && !variable.default_value &&
+        variables_.get_type({.variable = index}).domain == TypeId::kNone)
+      continue;
     TypedValue value{{}, TypeId::kText};
     if (variable.cursor) value = {Value::from_string(variable.name), TypeId::kRefcursor};
     if (variable.default_value) value = co_await sql_.evaluate_expression(*variable.default_value);

@@ -12,6 +12,13 @@
 namespace tessera::procedural {
 namespace {
 
+// EXECUTE can return any number of type modifiers.
+constexpr size_t kMaxConversionCount = 64;
+
+bool is_builtin_type(DataType type) {
+  return !is_defined_type(type.id) && type.domain == TypeId::kNone;
+}
+
 // The cast between versions of a composite type matches attributes, whose positions can differ.
 bool has_version_cast(TypeId source, TypeId target) {
   return is_composite_type(target) && get_type_oid(source) == get_type_oid(target) &&
@@ -20,7 +27,9 @@ bool has_version_cast(TypeId source, TypeId target) {
 
 }  // namespace
 
-ScalarEvaluator::ScalarEvaluator(SessionContext& session) : session_(session) {
+ScalarEvaluator::ScalarEvaluator(SessionContext& session,
+                                 std::vector<Conversion>* builtin_conversions)
+    : session_(session), builtin_conversions_(builtin_conversions) {
   context_.functions = session.transaction.create_function_context();
   context_.memory_limit = kDefaultStatementMemoryLimit;
   context_.dispatcher = &session.transaction.get_distributed_transaction();
@@ -98,7 +107,11 @@ Task<Value> ScalarEvaluator::convert_fields(Row fields, std::span<const DataType
 }
 
 ExpressionPtr ScalarEvaluator::find_or_bind_conversion(DataType source, DataType target) {
-  for (const Conversion& conversion : conversions_) {
+  std::vector<Conversion>& conversions =
+      builtin_conversions_ != nullptr && is_builtin_type(source) && is_builtin_type(target)
+          ? *builtin_conversions_
+          : conversions_;
+  for (const Conversion& conversion : conversions) {
     if (is_same_type(conversion.source, source) && is_same_type(conversion.target, target))
       return conversion.expression;
   }
@@ -112,7 +125,8 @@ ExpressionPtr ScalarEvaluator::find_or_bind_conversion(DataType source, DataType
     expression = builder.coerce(builder.coerce(operand, target.id, CastContext::kExplicit), target,
                                 CastContext::kAssignment);
   }
-  conversions_.push_back({source, target, expression});
+  if (conversions.size() == kMaxConversionCount) conversions.clear();
+  conversions.push_back({source, target, expression});
   return expression;
 }
 

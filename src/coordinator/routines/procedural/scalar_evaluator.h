@@ -20,7 +20,17 @@ inline bool is_same_type(DataType left, DataType right) {
 // Evaluates the expressions of a routine that need no plan, and converts its values.
 class ScalarEvaluator {
  public:
-  explicit ScalarEvaluator(SessionContext& session);
+  struct Conversion {
+    DataType source;
+    DataType target;
+    // Over one parameter.
+    ExpressionPtr expression;
+  };
+
+  // `builtin_conversions`, if any, keeps the conversions between built-in types for the later
+  // evaluators of this event loop.
+  explicit ScalarEvaluator(SessionContext& session,
+                           std::vector<Conversion>* builtin_conversions = nullptr);
 
   // Call it after anything that can change the session's settings or end its transaction.
   void reload_settings();
@@ -44,18 +54,12 @@ class ScalarEvaluator {
   Task<std::string> format_text(const TypedValue& source);
 
  private:
-  struct Conversion {
-    DataType source;
-    DataType target;
-    // Over one parameter.
-    ExpressionPtr expression;
-  };
-
   // Returns null if the value must be converted through its text.
   ExpressionPtr find_or_bind_conversion(DataType source, DataType target);
 
   SessionContext& session_;
   ExecutionContext context_;
+  std::vector<Conversion>* const builtin_conversions_;
   std::vector<Conversion> conversions_;
 };
 

@@ -3,6 +3,7 @@
 #include "catalog/entry_types.h"
 #include "catalog/triggers.h"
 #include "coordinator/events/event_queue.h"
+#include "coordinator/events/triggers/text_vector_trigger.h"
 #include "coordinator/execution/function_snapshots.h"
 #include "coordinator/routines/procedural/interpreter.h"
 #include "coordinator/routines/routine_environment.h"
@@ -106,6 +107,15 @@ procedural::TypedValue StoredTrigger::get_variable(std::string_view name, Trigge
                 : make_record(row.subspan(relation_.columns.size())),
             row_type_};
   if (name == "tg_name") return {Value::from_string(trigger_.name), kName};
+  if (relation_.partitioning && !row.empty() &&
+      (name == "tg_relid" || name == "tg_table_schema" || name == "tg_table_name" ||
+       name == "tg_relname")) {
+    const Partition& leaf = find_trigger_partition(relation_, event, row);
+    if (name == "tg_relid") return {Value::from_integer(leaf.oid), kOid};
+    return {Value::from_string(name == "tg_table_schema" ? leaf.properties.schema
+                                                         : leaf.properties.name),
+            kName};
+  }
   if (name == "tg_table_schema") return {Value::from_string(relation_.schema), kName};
   if (name == "tg_when") return {Value::from_string(get_timing_name(trigger_.type)), kText};
   if (name == "tg_level") return {Value::from_string(get_level_name(trigger_.type)), kText};
@@ -152,6 +162,8 @@ void StoredTrigger::store_record(const procedural::TypedValue& record,
 Task<std::shared_ptr<TriggerFunction>> load_stored_trigger(SessionContext& session,
                                                            const RelationDescriptor& relation,
                                                            const TriggerDescriptor& trigger) {
+  if (is_text_vector_trigger(trigger))
+    co_return create_text_vector_trigger(session, relation, trigger);
   DescriptorPtr function = co_await session.catalog.find_routine(trigger.function_oid);
   if (!function)
     throw SqlError(SqlState::kStalePlan, R"(the function of trigger "{}" has been dropped)",

@@ -6,7 +6,7 @@
 #include "coordinator/execution/statement_compiler.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/parameter_types.h"
-#include "sql/binder/scope.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/type_binder.h"
 #include "sql/functions/casts.h"
 #include "sql/parser/parser.h"
@@ -73,8 +73,6 @@ Task<> VariableStore::resolve_types(std::span<const DataType> parameter_types, D
   parameter_count_ = parameter_types.size();
   declared_types_.reserve(builtin_types.size());
   values_.reserve(builtin_types.size());
-  const bool has_c_collation = std::ranges::any_of(
-      parameter_types, [](DataType type) { return has_ascii_letters(type.collation); });
   for (const Variable& variable : routine_.variables) {
     try {
       const size_t index = declared_types_.size();
@@ -82,10 +80,7 @@ Task<> VariableStore::resolve_types(std::span<const DataType> parameter_types, D
           index < parameter_types.size() ? parameter_types[index] : builtin_types[index];
       if (variable.origin == Variable::Origin::kResult) type = result_type;
       if (type.id == TypeId::kNone) type = co_await resolve_type(variable, builtin_types[index]);
-      // As in PostgreSQL, a variable has the collation of the call, unless it is of a %TYPE.
-      if (has_c_collation && is_collatable_type(type.id) && index >= parameter_types.size() &&
-          variable.type.kind == TypeReference::Kind::kName)
-        type.collation = Collation::kC;
+      type = apply_call_collation(type, parameter_types);
       declared_types_.push_back(type);
       has_named_types_ |= find_named_type(type) != TypeId::kNone;
     } catch (SqlError& error) {

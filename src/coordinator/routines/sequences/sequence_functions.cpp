@@ -196,6 +196,8 @@ Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, Seq
   }
   if (state[0].get_integer() < 0) co_return false;
   range.reset_count = state[0].get_integer();
+  range.reservation_timestamp =
+      session.transaction.get_distributed_transaction().get_latest_timestamp();
   range.base = state[1].get_integer();
   range.end_index = state[2].get_integer();
   range.next_index = range.end_index - size;
@@ -251,9 +253,11 @@ const ResolvedName& store_resolved_name(SessionSequenceValues& values,
 }
 
 // Takes the next value from the range of `resolved`.
-int64_t take_value(SessionSequenceValues& values, const ResolvedName& resolved) {
+int64_t take_value(SessionContext& session, const ResolvedName& resolved) {
+  SessionSequenceValues& values = session.sequence_values;
   const DescriptorPtr& relation = resolved.sequence;
   SequenceRange& range = *resolved.range;
+  session.transaction.get_distributed_transaction().observe_timestamp(range.reservation_timestamp);
   const int64_t value =
       compute_value({relation, &get_sequence(*relation)}, range.base, range.next_index++);
   values.last_oid = relation->oid;
@@ -286,7 +290,7 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, SequenceArg
     return std::nullopt;
   }
   check_writable(session, *resolved.sequence, "nextval()");
-  return take_value(session.sequence_values, resolved);
+  return take_value(session, resolved);
 }
 
 Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argument) {
@@ -328,7 +332,7 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
     ResolvedName resolved{std::string(argument.name.value_or("")), stamp, sequence.relation, range,
                           argument.needs_privilege};
     SessionSequenceValues& values = session.sequence_values;
-    co_return take_value(values, store_resolved_name(values, argument, std::move(resolved)));
+    co_return take_value(session, store_resolved_name(values, argument, std::move(resolved)));
   }
 }
 

@@ -27,6 +27,8 @@ struct SequenceRange {
   int64_t end_index = 0;
   // The number of setval calls before the reservation.
   int64_t reset_count = 0;
+  // Not below the reservation's commit. A transaction that takes a value commits at or above it.
+  Timestamp reservation_timestamp = 0;
   // When the sequence was last known to exist with `reset_count`, and the descriptor cache's
   // generation then; 0 if it never was.
   TimePoint verification_time;

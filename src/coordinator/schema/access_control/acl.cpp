@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <re2/re2.h>
 
 #include <bit>
 
@@ -22,7 +23,8 @@ constexpr std::string_view kPrivilegeNames[] = {"insert",   "select",     "updat
                                                 "usage",    "create",     "temporary", "connect"};
 
 // These have password verifiers.
-constexpr std::string_view kRestrictedSystemTables[] = {"pg_authid", "pg_shadow"};
+constexpr std::string_view kRestrictedSystemTables[] = {"pg_authid", "pg_file_settings",
+                                                        "pg_shadow"};
 
 bool is_initial_public_schema(const RelationDescriptor& entry) {
   static const uint32_t kOid = make_public_schema(0).oid;
@@ -60,6 +62,7 @@ Privileges get_inherited_options(Acl acl, const AclItem& grant, uint32_t owner_o
 RoleRights::RoleRights(const RoleDirectory& roles, uint32_t role_oid, uint32_t database_owner_oid)
     : role_oid_(role_oid),
       is_superuser_(roles.get_role(role_oid).is_superuser()),
+      bypasses_row_security_(is_superuser_ || roles.get_role(role_oid).bypasses_row_security()),
       inherited_oids_(
           roles.list_memberships(role_oid, /*requires_inherit=*/true, database_owner_oid)) {}
 
@@ -67,13 +70,23 @@ bool RoleRights::has_rights_of(uint32_t role_oid) const {
   return is_superuser_ || std::ranges::count(inherited_oids_, role_oid) > 0;
 }
 
-Privileges RoleRights::get_privileges(const RelationDescriptor& entry) const {
-  if (is_superuser_) return get_all_privileges(entry.kind);
+bool RoleRights::is_restricted_by(const RelationDescriptor& table) const {
+  return table.has_row_security && !bypasses_row_security_ &&
+         (table.forces_row_security || !has_rights_of(get_owner_oid(table)));
+}
+
+Privileges RoleRights::get_privileges(const Acl& column_acl) const {
   Privileges privileges = 0;
-  for (const AclItem& item : get_acl(entry)) {
+  for (const AclItem& item : column_acl) {
     if (item.grantee_oid == kPublicRoleOid || has_rights_of(item.grantee_oid))
       privileges |= item.privileges;
   }
+  return privileges;
+}
+
+Privileges RoleRights::get_privileges(const RelationDescriptor& entry) const {
+  if (is_superuser_) return get_all_privileges(entry.kind);
+  Privileges privileges = get_privileges(get_acl(entry));
   const bool is_schema = entry.kind == RelationKind::kSchema;
   if (has_rights_of(kReadAllDataRoleOid))
     privileges |= is_schema ? kUsagePrivilege : kSelectPrivilege;
@@ -101,6 +114,19 @@ void RoleRights::require_privilege(const RelationDescriptor& entry, Privileges p
   if (is_superuser_ || (get_privileges(entry) & privileges) != 0) return;
   throw SqlError(SqlState::kInsufficientPrivilege, "permission denied for {} {}",
                  get_kind_name(entry.kind), entry.name);
+}
+
+void RoleRights::require_column_privilege(const RelationDescriptor& entry, Privileges privilege,
+                                          std::span<const uint32_t> column_indexes) const {
+  const auto is_granted = [&](const ColumnDescriptor& column) {
+    return !column.is_dropped && (get_privileges(column.acl) & privilege) != 0;
+  };
+  const auto is_index_granted = [&](uint32_t index) {
+    return index < entry.columns.size() && is_granted(entry.columns[index]);
+  };
+  if (column_indexes.empty() ? std::ranges::none_of(entry.columns, is_granted)
+                             : !std::ranges::all_of(column_indexes, is_index_granted))
+    require_privilege(entry, privilege);
 }
 
 void RoleRights::require_ownership(const RelationDescriptor& entry) const {
@@ -164,8 +190,12 @@ Acl get_acl(const RelationDescriptor& entry) {
 
 Value format_acl(const RelationDescriptor& entry, const RoleDirectory& roles) {
   if (!entry.acl && !is_initial_public_schema(entry)) return {};
+  return format_acl(get_acl(entry), roles);
+}
+
+Value format_acl(const Acl& acl, const RoleDirectory& roles) {
   Row items;
-  for (const AclItem& item : get_acl(entry)) {
+  for (const AclItem& item : acl) {
     std::string letters;
     for (size_t bit = 0; bit < kPrivilegeLetters.size(); ++bit) {
       if ((item.privileges >> bit & 1) != 0) letters += kPrivilegeLetters[bit];
@@ -176,6 +206,48 @@ Value format_acl(const RelationDescriptor& entry, const RoleDirectory& roles) {
                                        letters, format_acl_role(roles, item.grantor_oid))));
   }
   return make_array(items);
+}
+
+AclItem parse_acl_item(std::string_view text, const RoleDirectory& roles) {
+  static const RE2 kItem(R"re((\w*|"(?:[^"]|"")*")=([arwdDxtXUCTc*]*)/(\w+|"(?:[^"]|"")*"))re");
+  std::string grantee;
+  std::string letters;
+  std::string grantor;
+  if (!RE2::FullMatch(std::string(text), kItem, &grantee, &letters, &grantor))
+    throw SqlError(SqlState::kInvalidTextRepresentation, R"(invalid ACL item "{}")", text);
+  const auto resolve_role = [&](std::string name) {
+    if (name.starts_with('"'))
+      name = absl::StrReplaceAll(name.substr(1, name.size() - 2), {{"\"\"", "\""}});
+    return name.empty() ? kPublicRoleOid : roles.get_role(name).oid();
+  };
+  AclItem item{resolve_role(grantee), resolve_role(grantor)};
+  Privileges privilege = 0;
+  for (const char letter : letters) {
+    if (letter != '*') privilege = 1U << kPrivilegeLetters.find(letter);
+    (letter == '*' ? item.grant_options : item.privileges) |= privilege;
+  }
+  return item;
+}
+
+std::string get_privilege_name(Privileges privilege) {
+  return absl::AsciiStrToUpper(std::string(kPrivilegeNames[std::countr_zero(privilege)]));
+}
+
+RelationDescriptor make_column_entry(const RelationDescriptor& table,
+                                     const ColumnDescriptor& column) {
+  RelationDescriptor entry{.name = table.name, .kind = table.kind};
+  entry.owner_oid = get_owner_oid(table);
+  Acl& acl = entry.acl.emplace(get_acl(table));
+  if (!column.is_dropped) acl.insert(acl.end(), column.acl.begin(), column.acl.end());
+  return entry;
+}
+
+Acl list_acl_items(const RelationDescriptor& entry) {
+  Acl items = entry.acl.value_or(Acl());
+  for (const ColumnDescriptor& column : entry.columns) {
+    if (!column.is_dropped) items.insert(items.end(), column.acl.begin(), column.acl.end());
+  }
+  return items;
 }
 
 void add_to_acl(Acl& acl, const AclItem& grant) {
@@ -210,15 +282,17 @@ void remove_from_acl(Acl& acl, const AclItem& grant, uint32_t owner_oid, bool is
 }
 
 void set_owner(RelationDescriptor& entry, uint32_t owner_oid) {
-  if (entry.acl || is_initial_public_schema(entry)) {
+  const auto replace_owner = [&](const Acl& old_acl) {
     Acl acl;
-    for (AclItem item : get_acl(entry)) {
+    for (AclItem item : old_acl) {
       if (item.grantee_oid == get_owner_oid(entry)) item.grantee_oid = owner_oid;
       if (item.grantor_oid == get_owner_oid(entry)) item.grantor_oid = owner_oid;
       add_to_acl(acl, item);
     }
-    entry.acl = std::move(acl);
-  }
+    return acl;
+  };
+  if (entry.acl || is_initial_public_schema(entry)) entry.acl = replace_owner(get_acl(entry));
+  for (ColumnDescriptor& column : entry.columns) column.acl = replace_owner(column.acl);
   entry.owner_oid = owner_oid;
 }
 
@@ -234,8 +308,11 @@ bool depends_on_role(const RelationDescriptor& entry, uint32_t role_oid) {
   const auto names_role = [&](const AclItem& item) {
     return item.grantee_oid == role_oid || item.grantor_oid == role_oid;
   };
-  return entry.owner_oid == role_oid ||
-         (entry.acl && std::ranges::any_of(*entry.acl, names_role)) ||
+  const auto applies_to_role = [&](const PolicyDescriptor& policy) {
+    return std::ranges::count(policy.role_oids, role_oid) > 0;
+  };
+  return entry.owner_oid == role_oid || std::ranges::any_of(entry.policies, applies_to_role) ||
+         std::ranges::any_of(list_acl_items(entry), names_role) ||
          !list_owned_extensions(entry, role_oid).empty();
 }
 

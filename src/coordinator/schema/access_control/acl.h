@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string_view>
 
 #include "catalog/relation_descriptor.h"
@@ -12,6 +13,9 @@ class RoleDirectory;
 
 inline constexpr SqlState kInvalidGrantOperation{encode_sqlstate("0LP01")};
 
+inline constexpr Privileges kColumnPrivileges =
+    kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kReferencesPrivilege;
+
 // What one role may do in one database.
 class RoleRights {
  public:
@@ -23,6 +27,13 @@ class RoleRights {
   [[nodiscard]] bool is_superuser() const { return is_superuser_; }
   [[nodiscard]] bool has_rights_of(uint32_t role_oid) const;
   [[nodiscard]] Privileges get_privileges(const RelationDescriptor& entry) const;
+  // Without those that the role has on the column's relation.
+  [[nodiscard]] Privileges get_privileges(const Acl& column_acl) const;
+  // Whether the policies of `table` limit the rows that the role can see and change.
+  [[nodiscard]] bool is_restricted_by(const RelationDescriptor& table) const;
+  [[nodiscard]] bool can_read_all_rows(const RelationDescriptor& table) const {
+    return (get_privileges(table) & kSelectPrivilege) != 0 && !is_restricted_by(table);
+  }
   // Returns the role in whose name this one grants as much of `privileges` as possible, and that
   // part.
   [[nodiscard]] AclItem choose_grantor(const RelationDescriptor& entry,
@@ -30,12 +41,16 @@ class RoleRights {
 
   // These throw 42501. One of `privileges` suffices.
   void require_privilege(const RelationDescriptor& entry, Privileges privileges) const;
+  // Column privileges suffice too: on all of `column_indexes`, or if that is empty on any column.
+  void require_column_privilege(const RelationDescriptor& entry, Privileges privilege,
+                                std::span<const uint32_t> column_indexes) const;
   void require_ownership(const RelationDescriptor& entry) const;
   void require_superuser(std::string_view action) const;
 
  private:
   uint32_t role_oid_ = kBootstrapRoleOid;
   bool is_superuser_ = true;
+  bool bypasses_row_security_ = true;
   // The role itself, and then those that it inherits from.
   std::vector<uint32_t> inherited_oids_;
 };
@@ -49,6 +64,16 @@ Privileges find_privilege(std::string_view name);
 Acl get_acl(const RelationDescriptor& entry);
 // Returns the value of a column such as pg_class.relacl.
 Value format_acl(const RelationDescriptor& entry, const RoleDirectory& roles);
+Value format_acl(const Acl& acl, const RoleDirectory& roles);
+// Parses an element of that value. Throws 22P02 and 42704.
+AclItem parse_acl_item(std::string_view text, const RoleDirectory& roles);
+// Returns the keyword of one privilege, in upper case.
+std::string get_privilege_name(Privileges privilege);
+// Returns an entry with the owner of `table`, and the privileges that apply to `column`.
+RelationDescriptor make_column_entry(const RelationDescriptor& table,
+                                     const ColumnDescriptor& column);
+// Returns the stored items of `entry` and of its columns.
+Acl list_acl_items(const RelationDescriptor& entry);
 bool depends_on_role(const RelationDescriptor& entry, uint32_t role_oid);
 
 Privileges get_grant_options(const Acl& acl, uint32_t grantee_oid);

@@ -28,6 +28,20 @@ Privileges get_required_privileges(const RelationUse& use) {
   return use.privileges | (reads_column ? kSelectPrivilege : 0);
 }
 
+// Returns nothing if `use` needs `privilege` on the whole relation.
+std::optional<std::vector<uint32_t>> list_used_columns(const RelationUse& use,
+                                                       Privileges privilege) {
+  if (!use.columns || privilege == kDeletePrivilege) return std::nullopt;
+  const std::deque<bool>& flags = privilege == kSelectPrivilege   ? use.columns->reads
+                                  : privilege == kInsertPrivilege ? use.columns->insertions
+                                                                  : use.columns->updates;
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < flags.size(); ++index) {
+    if (flags[index]) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 Task<> authorize_function_uses(SessionContext& session, std::span<const RelationUse> uses) {
   absl::flat_hash_set<uint32_t> function_oids;
   for (const RelationUse& use : uses) {
@@ -40,7 +54,8 @@ Task<> authorize_function_uses(SessionContext& session, std::span<const Relation
 
 bool has_row_values(const SqlError& error) {
   constexpr SqlState kStates[] = {SqlState::kNotNullViolation, SqlState::kCheckViolation,
-                                  SqlState::kUniqueViolation, SqlState::kForeignKeyViolation};
+                                  SqlState::kUniqueViolation, SqlState::kForeignKeyViolation,
+                                  SqlState::kExclusionViolation};
   return std::ranges::count(kStates, error.sqlstate) > 0;
 }
 
@@ -73,7 +88,12 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
     const Privileges required = get_required_privileges(use);
     for (const Privileges privilege :
          {kSelectPrivilege, kInsertPrivilege, kUpdatePrivilege, kDeletePrivilege}) {
-      if ((required & privilege) != 0) rights.require_privilege(*relation, privilege);
+      if ((required & privilege) == 0) continue;
+      if (const auto columns = list_used_columns(use, privilege)) {
+        rights.require_column_privilege(*relation, privilege, *columns);
+      } else {
+        rights.require_privilege(*relation, privilege);
+      }
     }
     // The planner can evaluate the caller's conditions on rows that a view excludes.
     if (has_view_option(*relation, "security_barrier") &&
@@ -83,7 +103,7 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
           R"(security_barrier of view "{}" is not supported for other roles than its owner)",
           relation->name);
     }
-    if (required != kSelectPrivilege && (caller.get_privileges(*relation) & kSelectPrivilege) == 0)
+    if (required != kSelectPrivilege && !caller.can_read_all_rows(*relation))
       can_read_targets = false;
   }
   co_return can_read_targets;
@@ -95,6 +115,43 @@ Task<> run_binding(SessionContext& session, absl::FunctionRef<void(const Binding
   co_await run_unauthorized_binding(session, work, tables, &uses);
   std::erase_if(uses, [](const RelationUse& use) { return use.relation != nullptr; });
   co_await authorize_relation_uses(session, uses);
+}
+
+Task<std::shared_ptr<const RowSecurityRules>> load_row_security_rules(
+    SessionContext& session, std::span<const DescriptorPtr> relations) {
+  if (std::ranges::none_of(
+          relations, [](const DescriptorPtr& entry) { return entry && entry->has_row_security; }))
+    co_return nullptr;
+  const RoleRights caller = co_await session.access.load_rights();
+  // By the OID of a view, or 0.
+  std::map<uint32_t, RoleRights> readers{{0, caller}};
+  for (const DescriptorPtr& view : relations) {
+    if (view->kind != RelationKind::kView || view->version == 0) continue;
+    RoleRights& rights = readers[view->oid] = caller;
+    if (has_view_option(*view, "security_invoker")) continue;
+    const DescriptorPtr current = co_await session.catalog.find_object(view->oid);
+    rights = co_await session.access.load_rights(get_owner_oid(current ? *current : *view));
+  }
+  if (readers.size() == 1 && caller.get_role_oid() == kBootstrapRoleOid) co_return nullptr;
+  const auto rules = std::make_shared<RowSecurityRules>();
+  rules->rejects_restrictions = !session.settings.get_values().applies_row_security;
+  for (const DescriptorPtr& table : relations) {
+    if (!table->has_row_security) continue;
+    // Loading the roles can have revealed a new owner.
+    const DescriptorPtr current = co_await session.catalog.find_object(table->oid);
+    for (const auto& [view_oid, rights] : readers) {
+      if (!rights.is_restricted_by(current && current->has_row_security ? *current : *table))
+        continue;
+      std::vector<uint32_t>& policy_oids = rules->policy_oids[{view_oid, table->oid}];
+      for (const PolicyDescriptor& policy : table->policies) {
+        for (const uint32_t role_oid : policy.role_oids) {
+          if (role_oid == kPublicRoleOid || rights.has_rights_of(role_oid))
+            policy_oids.push_back(policy.oid);
+        }
+      }
+    }
+  }
+  co_return rules;
 }
 
 Task<> authorize_qualified_names(SessionContext& session, const ast::Statement& statement) {
@@ -158,8 +215,7 @@ Task<> run_hiding_row_values(SessionContext& session, Task<> task) {
   if (!rights.is_superuser()) {
     const QualifiedName name{violation->schema_name, violation->table_name};
     const DescriptorPtr table = co_await find_cached_entry(session, name);
-    if (!table || (rights.get_privileges(*table) & kSelectPrivilege) == 0)
-      violation->detail.clear();
+    if (!table || !rights.can_read_all_rows(*table)) violation->detail.clear();
   }
   throw SqlError(std::move(*violation));
 }

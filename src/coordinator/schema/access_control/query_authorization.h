@@ -8,6 +8,7 @@
 #include "coordinator/execution/compiled_statement.h"
 #include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/state/session_context.h"
+#include "sql/binder/row_security_rules.h"
 
 // Checks the current role's privileges for reading and writing rows. The functions throw 42501.
 namespace tessera {
@@ -41,6 +42,12 @@ Task<bool> authorize_relation_uses(SessionContext& session, std::span<const Rela
 // functions that have been inlined. The command authorizes its use of `tables` itself.
 Task<> run_binding(SessionContext& session, absl::FunctionRef<void(const BindingContext&)> work,
                    std::span<const DescriptorPtr> tables = {});
+
+// Returns the rules for a statement whose names have resolved to `relations`. They can change
+// without a new version of a table. Returns null if they are known not to restrict the current
+// role.
+Task<std::shared_ptr<const RowSecurityRules>> load_row_security_rules(
+    SessionContext& session, std::span<const DescriptorPtr> relations);
 
 // A referential action needs the owner of its table to have SELECT, `privilege`, and USAGE on the
 // schema.

@@ -12,6 +12,7 @@ namespace {
 
 // Every commit of a change rewrites the whole list.
 constexpr int kMaxRoleCount = 10'000;
+constexpr ScopeKey kSystemScopeKey = UINT64_MAX;
 
 template <typename Predicate>
 void retain_memberships(proto::Role& role, const Predicate& has_role) {
@@ -55,6 +56,48 @@ void apply_membership_changes(proto::RoleList& list, const proto::RoleChanges& c
   }
 }
 
+std::map<ScopeKey, proto::SettingScope> list_scopes(const proto::RoleList& list) {
+  std::map<ScopeKey, proto::SettingScope> scopes;
+  for (const proto::SettingScope& scope : list.scopes())
+    scopes[ScopeKey{scope.database_oid()} << 32 | scope.role_oid()] = scope;
+  *scopes[kSystemScopeKey].mutable_settings() = list.system_settings();
+  return scopes;
+}
+
+bool is_empty_scope(const proto::SettingScope& scope) {
+  return scope.settings().empty() && !scope.has_connection_limit();
+}
+
+bool is_same_scope(const proto::SettingScope& left, const proto::SettingScope& right) {
+  return (is_empty_scope(left) && is_empty_scope(right)) ||
+         left.SerializeAsString() == right.SerializeAsString();
+}
+
+// `list` has its roles, and no scopes.
+void apply_scope_changes(proto::RoleList& list, const proto::RoleList& committed,
+                         const proto::RoleChanges& changes) {
+  std::map<ScopeKey, proto::SettingScope> scopes = list_scopes(committed);
+  for (const auto& [key, scope] : changes.new_scopes()) scopes[key] = scope;
+  *list.mutable_system_settings() = scopes.extract(kSystemScopeKey).mapped().settings();
+  absl::flat_hash_set<uint32_t> role_oids{0};
+  for (const proto::Role& role : list.roles()) role_oids.insert(role.oid());
+  for (auto& [key, scope] : scopes) {
+    if (!is_empty_scope(scope) && role_oids.contains(scope.role_oid()))
+      *list.add_scopes() = std::move(scope);
+  }
+}
+
+void verify_scope_changes(const RoleDirectory& committed, const proto::RoleChanges& changes) {
+  std::map<ScopeKey, proto::SettingScope> scopes = list_scopes(committed.get_list());
+  for (const auto& [key, scope] : changes.old_scopes()) {
+    // The drop of a role removes its scopes without their locks.
+    if (scope.role_oid() != 0 && committed.find_role(scope.role_oid()) == nullptr) continue;
+    if (is_same_scope(scopes[key], scope)) continue;
+    throw SqlError(SqlState::kSerializationFailure,
+                   "could not change stored settings due to a concurrent change");
+  }
+}
+
 bool is_in_cycle(const RoleDirectory& roles, uint32_t oid) {
   return std::ranges::any_of(
       roles.list_memberships(oid, /*requires_inherit=*/false), [&](uint32_t reached_oid) {
@@ -75,6 +118,20 @@ uint32_t get_role_name_lock_id(std::string_view name) {
 
 uint32_t get_membership_lock_id(MembershipKey key) {
   return get_role_name_lock_id(fmt::format("pg_{}", key));
+}
+
+uint32_t get_scope_lock_id(ScopeKey key) {
+  return get_role_name_lock_id(fmt::format("pg_scope_{}", key));
+}
+
+ScopeChanges list_scope_changes(const proto::RoleList& old_list, const proto::RoleList& new_list) {
+  ScopeChanges changes;
+  for (auto& [key, scope] : list_scopes(old_list)) changes[key].first = std::move(scope);
+  for (auto& [key, scope] : list_scopes(new_list)) changes[key].second = std::move(scope);
+  std::erase_if(changes, [](const auto& change) {
+    return is_same_scope(change.second.first, change.second.second);
+  });
+  return changes;
 }
 
 const proto::Role::Membership* find_membership(const RoleDirectory& roles, MembershipKey key) {
@@ -111,6 +168,13 @@ void record_membership_change(proto::RoleChanges& changes, MembershipKey key,
                 old_membership, new_membership);
 }
 
+void record_scope_changes(proto::RoleChanges& changes, const ScopeChanges& scope_changes) {
+  for (const auto& [key, versions] : scope_changes) {
+    record_change(*changes.mutable_old_scopes(), *changes.mutable_new_scopes(), key,
+                  &versions.first, &versions.second);
+  }
+}
+
 std::string apply_role_changes(const RoleDirectory& committed, const proto::RoleChanges& changes) {
   proto::RoleList list;
   list.set_revision(absl::HashOf(committed.get_list().revision(), changes.revision()));
@@ -126,6 +190,7 @@ std::string apply_role_changes(const RoleDirectory& committed, const proto::Role
   }
   for (const auto& [oid, role] : new_roles) *list.add_roles() = strip_memberships(*role);
   apply_membership_changes(list, changes);
+  apply_scope_changes(list, committed.get_list(), changes);
   return list.SerializeAsString();
 }
 
@@ -156,6 +221,7 @@ void verify_role_changes(const RoleDirectory& committed, const proto::RoleChange
         (member_oids.insert(oid).second && is_in_cycle(merged, oid)))
       throw make_role_conflict_error(merged.get_role(oid));
   }
+  verify_scope_changes(committed, changes);
   check_role_count(merged.get_list().roles_size());
 }
 

@@ -7,21 +7,45 @@
 namespace tessera {
 namespace {
 
-void add_initial_roles(proto::RoleList& list) {
+constexpr uint32_t kMonitorRoleOid = 3373;
+constexpr uint32_t kReadAllSettingsRoleOid = 3374;
+constexpr uint32_t kScanTablesRoleOid = 3377;
+
+// The list of an earlier release lacks some of them.
+void add_predefined_roles(proto::RoleList& list) {
   constexpr std::pair<uint32_t, const char*> kRoles[] = {
-      {kBootstrapRoleOid, ""},
       {kDatabaseOwnerRoleOid, "pg_database_owner"},
       {kReadAllDataRoleOid, "pg_read_all_data"},
       {kWriteAllDataRoleOid, "pg_write_all_data"},
       {kReadAllStatsRoleOid, "pg_read_all_stats"},
-      {kSignalBackendRoleOid, "pg_signal_backend"}};
+      {kSignalBackendRoleOid, "pg_signal_backend"},
+      {kMonitorRoleOid, "pg_monitor"},
+      {kReadAllSettingsRoleOid, "pg_read_all_settings"},
+      {kScanTablesRoleOid, "pg_stat_scan_tables"},
+      {4544, "pg_checkpoint"},
+      {4569, "pg_read_server_files"},
+      {4570, "pg_write_server_files"},
+      {4571, "pg_execute_server_program"}};
   for (const auto& [oid, name] : kRoles) {
+    if (std::ranges::count(list.roles(), oid, &proto::Role::oid) > 0) continue;
     proto::Role& role = *list.add_roles();
     role.set_oid(oid);
     role.set_name(name);
     role.set_inherits(true);
+    if (oid != kMonitorRoleOid) continue;
+    for (const uint32_t granted_oid :
+         {kReadAllSettingsRoleOid, kReadAllStatsRoleOid, kScanTablesRoleOid}) {
+      proto::Role::Membership& membership = *role.add_memberships();
+      membership.set_role_oid(granted_oid);
+      membership.set_grantor_oid(kBootstrapRoleOid);
+    }
   }
-  proto::Role& bootstrap = *list.mutable_roles(0);
+}
+
+void add_bootstrap_role(proto::RoleList& list) {
+  proto::Role& bootstrap = *list.add_roles();
+  bootstrap.set_oid(kBootstrapRoleOid);
+  bootstrap.set_inherits(true);
   bootstrap.set_is_superuser(true);
   bootstrap.set_can_create_roles(true);
   bootstrap.set_can_create_databases(true);
@@ -36,7 +60,8 @@ RoleDirectory::RoleDirectory(const std::string& encoded_roles, const std::string
   if (!list_.ParseFromString(encoded_roles)) {
     throw SqlError(SqlState::kDataCorrupted, "the stored list of roles is malformed");
   }
-  if (list_.roles().empty()) add_initial_roles(list_);
+  if (list_.roles().empty()) add_bootstrap_role(list_);
+  add_predefined_roles(list_);
   list_.mutable_roles(0)->set_name(bootstrap_name);
   for (const proto::Role& role : list_.roles()) {
     roles_by_oid_.emplace(role.oid(), &role);
@@ -53,6 +78,14 @@ const proto::Role* RoleDirectory::find_role(uint32_t oid) const {
 const proto::Role* RoleDirectory::find_role(std::string_view name) const {
   const auto entry = roles_by_name_.find(name);
   return entry == roles_by_name_.end() ? nullptr : entry->second;
+}
+
+const proto::SettingScope& RoleDirectory::get_scope(uint32_t database_oid,
+                                                    uint32_t role_oid) const {
+  for (const proto::SettingScope& scope : list_.scopes()) {
+    if (scope.database_oid() == database_oid && scope.role_oid() == role_oid) return scope;
+  }
+  return proto::SettingScope::default_instance();
 }
 
 const proto::Role& RoleDirectory::get_role(uint32_t oid) const {
@@ -103,12 +136,6 @@ bool RoleDirectory::has_admin_option(uint32_t member_oid, uint32_t role_oid) con
 }
 
 SqlError make_undefined_role_error(std::string_view name) {
-  constexpr std::string_view kUnsupportedRoles[] = {
-      "pg_checkpoint",        "pg_execute_server_program", "pg_monitor",
-      "pg_read_all_settings", "pg_read_server_files",      "pg_stat_scan_tables",
-      "pg_write_server_files"};
-  if (std::ranges::count(kUnsupportedRoles, name) > 0)
-    return {SqlState::kFeatureNotSupported, R"(predefined role "{}" is not supported)", name};
   return {SqlState::kUndefinedObject, R"(role "{}" does not exist)", name};
 }
 

@@ -34,6 +34,10 @@ class RoleDirectory {
   // Throws 42704.
   [[nodiscard]] const proto::Role& get_role(std::string_view name) const;
 
+  // Returns an empty scope if there is none.
+  [[nodiscard]] const proto::SettingScope& get_scope(uint32_t database_oid,
+                                                     uint32_t role_oid) const;
+
   // Returns `oid` and the roles that it is a member of, the nearest first. With `requires_inherit`,
   // only those whose privileges it has without SET ROLE.
   [[nodiscard]] std::vector<uint32_t> list_memberships(uint32_t oid, bool requires_inherit,
@@ -47,6 +51,12 @@ class RoleDirectory {
   absl::flat_hash_map<uint32_t, const proto::Role*> roles_by_oid_;
   absl::flat_hash_map<std::string_view, const proto::Role*> roles_by_name_;
 };
+
+// Returns the limit of a role or a scope as the catalogs show it.
+template <typename Owner>
+int64_t get_connection_limit(const Owner& owner) {
+  return owner.has_connection_limit() ? int64_t{owner.connection_limit()} : -1;
+}
 
 SqlError make_undefined_role_error(std::string_view name);
 // Throws 2BP01 for the bootstrap role and the predefined ones.

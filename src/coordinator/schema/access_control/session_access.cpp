@@ -24,6 +24,14 @@ bool can_change_be_announced(const LoopContext& loop) {
 
 }  // namespace
 
+RelationDescriptor make_role_list_entry() {
+  const CatalogKey key = make_roles_key();
+  return {.name = key.name,
+          .schema = key.schema,
+          .kind = RelationKind::kRoleList,
+          .database_oid = key.database_oid};
+}
+
 std::shared_ptr<const RoleDirectory> SessionAccess::decode_roles(const DescriptorPtr& entry) {
   RoleCache& cache = session_.loop.role_cache;
   if (!cache.roles || cache.entry != entry) {
@@ -269,13 +277,8 @@ Task<> SessionAccess::store_role_changes() {
 }
 
 Task<> SessionAccess::store_roles(proto::RoleList list) {
-  const CatalogKey key = make_roles_key();
-  const DescriptorPtr old_entry = co_await session_.catalog.lock_entry(key);
-  RelationDescriptor entry{.name = key.name,
-                           .schema = key.schema,
-                           .kind = RelationKind::kRoleList,
-                           .database_oid = key.database_oid};
-  if (old_entry) entry = *old_entry;
+  const DescriptorPtr old_entry = co_await session_.catalog.lock_entry(make_roles_key());
+  RelationDescriptor entry = old_entry ? *old_entry : make_role_list_entry();
   AccessShareLocks& locks = session_.access_share_locks;
   if (co_await locks.announce_lock(kRoleListOid) == AnnouncementResult::kIncomplete) {
     entry.lock_revocation_count =
@@ -294,6 +297,11 @@ Task<> SessionAccess::replace_revision() {
   const auto roles = co_await lock_roles();
   if (!session_.catalog.get_changes().contains(make_roles_key()))
     co_await store_roles(roles->get_list());
+}
+
+Task<> SessionAccess::overwrite_roles(proto::RoleList list) {
+  co_await lock_roles();
+  co_await store_roles(std::move(list));
 }
 
 Task<> SessionAccess::announce_routine_changes() {

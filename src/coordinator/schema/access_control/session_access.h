@@ -16,6 +16,9 @@ class RoleChanges;
 class RoleList;
 }  // namespace proto
 
+// Returns the catalog entry of the roles, without ids and without a definition.
+RelationDescriptor make_role_list_entry();
+
 // One session's view of the roles.
 class SessionAccess {
  public:
@@ -64,6 +67,8 @@ class SessionAccess {
   // the caller must therefore call replace_revision.
   Task<bool> announce_privilege_changes();
   Task<> replace_revision();
+  // Replaces all roles and stored settings. Only a standby may, since it has no other writer.
+  Task<> overwrite_roles(proto::RoleList list);
   // Like CatalogStore::replace_entry, for a new owner or access control list.
   Task<> replace_privileges(const RelationDescriptor& old_entry, RelationDescriptor entry);
   // Returns the OID of a role of the syntax tree. Throws 42704, also for "public".

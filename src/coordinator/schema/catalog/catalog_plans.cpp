@@ -31,6 +31,25 @@ RelationDescriptor make_catalog_table(
   return table;
 }
 
+RelationDescriptor make_sequence_state_table() {
+  RelationDescriptor sequences{.id = kSequenceStateRelationId,
+                               .name = "tessera_sequences",
+                               .primary_key = {0},
+                               .primary_key_name = "tessera_sequences_pkey",
+                               .placement = {.kind = RelationPlacement::Kind::kHashDistributed}};
+  for (const char* name : {"id", "reset_count", "base", "reserved_count"}) {
+    sequences.columns.push_back({.name = name, .type = TypeId::kInt8, .is_not_null = true});
+  }
+  return sequences;
+}
+
+RelationDescriptor make_record_table() {
+  using enum TypeId;
+  return make_catalog_table(
+      kRecordRelationId, "tessera_catalog", 3,
+      {{"database_oid", kInt8}, {"schema", kText}, {"name", kText}, {"descriptor", kBytea}});
+}
+
 CatalogPlans::CatalogPlans() {
   using enum TypeId;
   const std::initializer_list<RelationDescriptor> tables = {
@@ -44,9 +63,7 @@ CatalogPlans::CatalogPlans() {
                           {"oid", kInt8}}),
       make_catalog_table(kDependencyRelationId, "tessera_dependencies", 3,
                          {{"database_oid", kInt8}, {"referenced_oid", kInt8}, {"oid", kInt8}}),
-      make_catalog_table(
-          kRecordRelationId, "tessera_catalog", 3,
-          {{"database_oid", kInt8}, {"schema", kText}, {"name", kText}, {"descriptor", kBytea}})};
+      make_record_table()};
   const auto plan_text = [&](std::string_view text) {
     return plan_internal_statement(text, tables);
   };
@@ -65,6 +82,9 @@ CatalogPlans::CatalogPlans() {
   delete_object = plan_text("DELETE FROM tessera_objects" + object_key);
   select_objects = plan_text("SELECT descriptor FROM tessera_objects WHERE database_oid = $1");
   select_max_oid = plan_text("SELECT coalesce(max(oid), 0) FROM tessera_objects");
+  select_objects_containing = plan_text(
+      "SELECT descriptor FROM tessera_objects WHERE position($1::bytea IN descriptor) > 0 "
+      "OR position($2::bytea IN descriptor) > 0 OR position($3::bytea IN descriptor) > 0");
   select_digest = plan_text(
       "SELECT sum(tessera_hash(descriptor)) FROM tessera_objects WHERE database_oid = $1");
   select_large_entry_size = plan_text(
@@ -142,14 +162,7 @@ CatalogPlans::CatalogPlans() {
       "SELECT schema::int8, split_part(name, ' ', 1)::int8, split_part(name, ' ', 2)::int8, "
       "split_part(name, ' ', 3)::int8 FROM tessera_catalog WHERE database_oid = -6");
 
-  RelationDescriptor sequences{.id = kSequenceStateRelationId,
-                               .name = "tessera_sequences",
-                               .primary_key = {0},
-                               .primary_key_name = "tessera_sequences_pkey",
-                               .placement = {.kind = RelationPlacement::Kind::kHashDistributed}};
-  for (const char* name : {"id", "reset_count", "base", "reserved_count"}) {
-    sequences.columns.push_back({.name = name, .type = TypeId::kInt8, .is_not_null = true});
-  }
+  const RelationDescriptor sequences = make_sequence_state_table();
   reserve_sequence_values = plan_internal_statement(
       "INSERT INTO tessera_sequences AS stored VALUES ($1, 0, $2, $3::int8 + $4) "
       "ON CONFLICT (id) DO UPDATE "

@@ -37,6 +37,8 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> select_objects;
   // Has no parameters, and reads all databases.
   std::shared_ptr<const StatementPlan> select_max_oid;
+  // Those of all databases whose encoding contains the bytes $1, $2 or $3.
+  std::shared_ptr<const StatementPlan> select_objects_containing;
   // Returns a value that changes whenever the result of `select_objects` does.
   std::shared_ptr<const StatementPlan> select_digest;
   // Returns the total size of the entries that have more than $1 bytes, in all databases.
@@ -109,6 +111,8 @@ struct CatalogPlans {
 RelationDescriptor make_catalog_table(
     RelationId id, const std::string& name, uint32_t key_size,
     std::initializer_list<std::pair<const char*, TypeId>> columns);
+RelationDescriptor make_record_table();
+RelationDescriptor make_sequence_state_table();
 // Plans `text`, in which each of `tables` has its unqualified name.
 std::shared_ptr<const StatementPlan> plan_internal_statement(
     std::string_view text, std::initializer_list<RelationDescriptor> tables);

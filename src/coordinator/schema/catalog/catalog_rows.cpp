@@ -1,6 +1,6 @@
 #include "coordinator/schema/catalog/catalog_rows.h"
 
-#include <algorithm>
+#include <absl/container/flat_hash_map.h>
 
 #include "catalog/object_dependencies.h"
 
@@ -12,11 +12,12 @@ Row append_parameter(Row parameters, Value value) {
   return parameters;
 }
 
-// Returns the element of `entries` with the OID of `entry`, or null.
-const RelationDescriptor* find_version(std::span<const DescriptorPtr> entries,
-                                       const RelationDescriptor& entry) {
-  const auto found = std::ranges::find(entries, entry.oid, &RelationDescriptor::oid);
-  return found != entries.end() ? found->get() : nullptr;
+using EntriesByOid = absl::flat_hash_map<uint32_t, const RelationDescriptor*>;
+
+EntriesByOid index_entries(std::span<const DescriptorPtr> entries) {
+  EntriesByOid result;
+  for (const DescriptorPtr& entry : entries) result.emplace(entry->oid, entry.get());
+  return result;
 }
 
 bool has_same_name(const RelationDescriptor& entry, const RelationDescriptor* other) {
@@ -84,8 +85,10 @@ Task<DescriptorPtr> read_committed_entry(SessionTransaction& transaction, const 
 Task<> write_catalog_rows(SessionTransaction& transaction, const CatalogPlans& plans,
                           std::span<const DescriptorPtr> old_entries,
                           std::span<const DescriptorPtr> new_entries) {
+  EntriesByOid successors = index_entries(new_entries);
+  EntriesByOid predecessors = index_entries(old_entries);
   for (const DescriptorPtr& entry : old_entries) {
-    const RelationDescriptor* successor = find_version(new_entries, *entry);
+    const RelationDescriptor* successor = successors[entry->oid];
     if (successor == nullptr)
       co_await transaction.run_plan(plans.delete_object, make_key_parameters(get_oid_key(*entry)));
     if (!has_same_name(*entry, successor))
@@ -94,7 +97,7 @@ Task<> write_catalog_rows(SessionTransaction& transaction, const CatalogPlans& p
       co_await transaction.run_plan(plans.delete_dependency, std::move(row));
   }
   for (const DescriptorPtr& entry : new_entries) {
-    const RelationDescriptor* predecessor = find_version(old_entries, *entry);
+    const RelationDescriptor* predecessor = predecessors[entry->oid];
     if (predecessor != nullptr && *predecessor == *entry) continue;
     if (!has_same_name(*entry, predecessor)) {
       try {
@@ -128,6 +131,8 @@ SqlError make_duplicate_entry_error(const RelationDescriptor& entry) {
       return {SqlState::kDuplicateDatabase, R"(database "{}" already exists)", entry.name};
     case RelationKind::kPublication:
       return {SqlState::kDuplicateObject, R"(publication "{}" already exists)", entry.name};
+    case RelationKind::kSubscription:
+      return {SqlState::kDuplicateObject, R"(subscription "{}" already exists)", entry.name};
     case RelationKind::kType:
       return {SqlState::kDuplicateObject, R"(type "{}" already exists)", entry.name};
     case RelationKind::kRoutine:

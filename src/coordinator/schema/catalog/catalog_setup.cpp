@@ -16,6 +16,9 @@
 namespace tessera {
 namespace {
 
+// The descriptor format of release 0.5. A catalog with an earlier one needs upgrade_bodies.
+constexpr uint32_t kBoundBodyFormatVersion = 5;
+
 // As in PostgreSQL.
 constexpr uint32_t kPublicSchemaOid = 2200;
 constexpr uint32_t kPostgresDatabaseOid = 5;
@@ -181,7 +184,7 @@ RelationDescriptor make_public_schema(uint32_t database_oid) {
 
 bool is_catalog_current(const std::optional<Row>& database_row) {
   return database_row && decode_descriptor_format_version(database_row->front().get_string()) >=
-                             kDescriptorFormatVersion;
+                             kBoundBodyFormatVersion;
 }
 
 Task<> set_up_catalog(LoopContext& loop) {

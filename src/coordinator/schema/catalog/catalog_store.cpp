@@ -1,6 +1,7 @@
 #include "coordinator/schema/catalog/catalog_store.h"
 
 #include "catalog/object_dependencies.h"
+#include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
 #include "common/shared_memory_pool.h"
 #include "coordinator/schema/catalog/catalog_setup.h"
@@ -75,25 +76,59 @@ bool is_authorization_key(const CatalogKey& key) {
   return key.is_name() && (key.schema.empty() || key.schema == "pg_catalog");
 }
 
-// Returns `entry`, which can be null, and the kIndex entries of its indexes.
+// Returns `entry`, which can be null, and the entries that point to its indexes and partitions.
 std::vector<DescriptorPtr> list_stored_entries(const DescriptorPtr& entry) {
   if (!entry) return {};
   std::vector<DescriptorPtr> entries{entry};
-  const auto add_index = [&](const std::string& name, uint32_t oid) {
-    entries.push_back(std::make_shared<RelationDescriptor>(
-        RelationDescriptor{.id = oid,
-                           .version = 1,
-                           .name = name,
-                           .schema = entry->schema,
-                           .oid = oid,
-                           .kind = RelationKind::kIndex,
-                           .definition = IndexLocation{entry->oid},
-                           .database_oid = entry->database_oid,
-                           .persistence = entry->persistence}));
+  const auto add_pointer = [&](RelationKind kind, const std::string& name, uint32_t oid,
+                               uint32_t partition_oid) -> RelationDescriptor& {
+    const bool is_index = kind == RelationKind::kIndex;
+    const auto pointer = std::make_shared<RelationDescriptor>(RelationDescriptor{
+        .id = oid,
+        .version = 1,
+        .name = name,
+        .schema = partition_oid == 0
+                      ? entry->schema
+                      : entry->partitioning.get_partition(partition_oid).properties.schema,
+        .oid = oid,
+        .kind = kind,
+        .definition =
+            IndexLocation{is_index ? entry->get_declaring_oid(partition_oid) : entry->oid},
+        .database_oid = entry->database_oid,
+        .persistence = entry->persistence});
+    entries.push_back(pointer);
+    return *pointer;
   };
-  if (!entry->primary_key_name.empty()) add_index(entry->primary_key_name, entry->primary_key_oid);
-  for (const IndexDescriptor& index : entry->indexes) add_index(index.name, index.oid);
+  if (!entry->primary_key_name.empty())
+    add_pointer(RelationKind::kIndex, entry->primary_key_name, entry->primary_key_oid, 0);
+  for (const IndexDescriptor& index : entry->indexes)
+    add_pointer(RelationKind::kIndex, index.name, index.oid, index.partition_oid);
+  for (const Partition& partition : entry->partitioning.get_tree().partitions) {
+    if (partition.parent_oid == 0) continue;
+    RelationDescriptor& pointer = add_pointer(RelationKind::kPartition, partition.properties.name,
+                                              partition.oid, partition.oid);
+    // DROP ROLE searches the entries for these.
+    pointer.owner_oid = partition.properties.owner_oid;
+    pointer.acl = partition.properties.acl;
+  }
   return entries;
+}
+
+bool is_partition_pointer(const DescriptorPtr& entry) {
+  return entry && entry->kind == RelationKind::kPartition;
+}
+
+// Returns the key of the entry that has the definition of `entry`, which can be a partition.
+CatalogKey make_root_key(const RelationDescriptor& entry) {
+  return {.database_oid = entry.database_oid,
+          .oid = entry.kind == RelationKind::kPartition ? entry.get_indexed_table_oid()
+                                                        : entry.get_root_oid()};
+}
+
+// Returns the value of `change`, or the projection of a partition.
+DescriptorPtr resolve_change(const CatalogChanges::Entries& changes, const DescriptorPtr& change) {
+  if (!is_partition_pointer(change)) return change;
+  return project_partition(changes.at(make_root_key(*change)), change->oid);
 }
 
 std::vector<DescriptorPtr> list_existing_entries(
@@ -110,7 +145,7 @@ std::vector<DescriptorPtr> list_existing_entries(
 Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
                                              TimePoint min_read_time) {
   if (const auto change = get_changes().find(key); change != get_changes().end())
-    co_return change->second;
+    co_return resolve_change(get_changes(), change->second);
   DescriptorCache& cache = loop_.descriptor_cache;
   if (source == Source::kCache && !is_lease_confirmed(loop_, transaction_)) {
     if (cache.find_entry(key) == nullptr) cache.import_entry(key);
@@ -145,6 +180,13 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
       previous != nullptr && previous->descriptor ? previous->descriptor->oid : 0;
   DescriptorPtr descriptor =
       co_await read_committed_entry(transaction_, loop_.catalog_plans, key, expected_oid);
+  if (is_partition_pointer(descriptor)) {
+    const DescriptorPtr root = co_await find_entry(make_root_key(*descriptor), Source::kCatalog);
+    descriptor = project_partition(root, descriptor->oid);
+    // The partition has been dropped, detached or renamed between the two reads.
+    if (!descriptor || (key.is_name() && get_name_key(*descriptor) != key))
+      co_return co_await find_entry(std::move(key), Source::kCatalog);
+  }
   const DescriptorCache::Entry entry{.descriptor = descriptor,
                                      .read_time = now,
                                      .load_time = loop_.event_loop.get_time(),
@@ -227,33 +269,40 @@ Task<DescriptorPtr> CatalogStore::lock_resolved_entry(
 // The first attempt therefore waits for neither lock while it holds the other.
 Task<DescriptorPtr> CatalogStore::lock_object(CatalogKey key, EntryLock mode) {
   if (const auto change = get_changes().find(key); change != get_changes().end()) {
-    DescriptorPtr entry = change->second;
+    DescriptorPtr entry = resolve_change(get_changes(), change->second);
     if (entry && mode == EntryLock::kExclusive) co_await lock_row(key, mode);
     co_return entry;
   }
   UndoScope scope(transaction_);
   DescriptorPtr entry = co_await lock_row(key, mode);
-  if (!is_shared_relation(entry) ||
-      co_await table_locks_.request_lock(*entry, LockWaitPolicy::kNoWait)) {
-    co_return entry;
+  if (is_shared_relation(entry) && !entry->is_partition() &&
+      !co_await table_locks_.request_lock(*entry, LockWaitPolicy::kNoWait)) {
+    co_await scope.undo_requests();
+    co_await table_locks_.lock_table(*entry);
+    entry = co_await lock_row(key, mode);
   }
+  if (!entry || !(is_partition_pointer(entry) || entry->is_partition())) co_return entry;
+  // The root's lock comes first, because DDL on the root can change the partition's row.
   co_await scope.undo_requests();
-  co_await table_locks_.lock_table(*entry);
-  co_return co_await lock_row(key, mode);
+  const DescriptorPtr root = co_await lock_object(
+      make_root_key(*entry), mode == EntryLock::kReference ? mode : EntryLock::kChange);
+  DescriptorPtr partition = project_partition(root, key.oid);
+  if (!partition) co_return co_await lock_object(std::move(key), mode);
+  co_return co_await lock_row(key, mode) ? partition : nullptr;
 }
 
 Task<DescriptorPtr> CatalogStore::wait_for_entry(const RelationDescriptor& entry) {
   UndoScope scope(transaction_);
   DescriptorPtr current = decode_catalog_row(co_await transaction_.run_plan(
-      loop_.catalog_plans.lock_object_for_share, make_key_parameters(get_oid_key(entry)),
+      loop_.catalog_plans.lock_object_for_share, make_key_parameters(make_root_key(entry)),
       IsolationLevel::kReadCommitted));
   co_await scope.undo_requests();
-  co_return current;
+  co_return entry.is_partition() ? project_partition(current, entry.oid) : current;
 }
 
 Task<bool> CatalogStore::try_lock_entry(const RelationDescriptor& entry) {
   const std::optional<Row> row = co_await transaction_.run_plan(
-      loop_.catalog_plans.try_lock_object, make_key_parameters(get_oid_key(entry)),
+      loop_.catalog_plans.try_lock_object, make_key_parameters(make_root_key(entry)),
       IsolationLevel::kReadCommitted);
   co_return row.has_value();
 }
@@ -332,6 +381,7 @@ Task<std::vector<DescriptorPtr>> CatalogStore::lock_entries(
   std::set<CatalogKey> locked_keys;
   while (true) {
     std::vector<DescriptorPtr> entries = co_await list_entries(database_oid);
+    project_listed_partitions(entries);
     std::erase_if(entries, [&](const DescriptorPtr& entry) { return !predicate(*entry); });
     bool is_final = true;
     for (const DescriptorPtr& entry : entries) {
@@ -434,6 +484,22 @@ Task<DescriptorPtr> CatalogStore::insert_entry(RelationDescriptor entry) {
 
 Task<DescriptorPtr> CatalogStore::replace_entry(const RelationDescriptor& old_entry,
                                                 RelationDescriptor entry) {
+  if (old_entry.partitioning) {
+    // A change of one partition replaces the root, of which the caller can have an older version.
+    const DescriptorPtr root = co_await lock_object(make_root_key(old_entry), EntryLock::kChange);
+    if (!root)
+      throw SqlError(SqlState::kSerializationFailure,
+                     R"(could not serialize access: table "{}" was dropped concurrently)",
+                     old_entry.name);
+    if (old_entry.is_partition()) {
+      const DescriptorPtr stored =
+          co_await replace_entry(*root, merge_partition(*root, old_entry, entry));
+      co_return project_partition(stored, old_entry.oid);
+    }
+    if (entry.partitioning == old_entry.partitioning) entry.partitioning = root->partitioning;
+    if (root->partitioning != old_entry.partitioning)
+      co_return co_await replace_entry(*root, std::move(entry));
+  }
   if (entry.kind != RelationKind::kTable) entry.version = allocate_version();
   remove_unused_references(entry);
   co_await assign_oids(entry);
@@ -444,6 +510,23 @@ Task<DescriptorPtr> CatalogStore::replace_entry(const RelationDescriptor& old_en
 
 Task<> CatalogStore::delete_entry(const RelationDescriptor& entry) {
   return write_rows(&entry, nullptr);
+}
+
+Task<> CatalogStore::overwrite_entries(std::span<const DescriptorPtr> old_entries,
+                                       std::span<const DescriptorPtr> new_entries) {
+  const auto add_index_entries = [](std::span<const DescriptorPtr> entries) {
+    std::vector<DescriptorPtr> stored_entries;
+    for (const DescriptorPtr& entry : entries)
+      std::ranges::copy(list_stored_entries(entry), std::back_inserter(stored_entries));
+    return stored_entries;
+  };
+  const std::vector<DescriptorPtr> old_rows = add_index_entries(old_entries);
+  const std::vector<DescriptorPtr> new_rows = add_index_entries(new_entries);
+  ++change_count_;
+  has_unchecked_changes_ = true;
+  co_await write_catalog_rows(transaction_, loop_.catalog_plans, old_rows, new_rows);
+  for (const DescriptorPtr& entry : old_rows) record_change(*entry, nullptr);
+  for (const DescriptorPtr& entry : new_rows) record_change(*entry, entry);
 }
 
 Task<> CatalogStore::check_entry_growth(const RelationDescriptor* old_entry,
@@ -490,6 +573,7 @@ Task<> CatalogStore::check_total_size(const RelationDescriptor& new_entry, int64
 Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry) {
   if (new_entry && new_entry->kind != RelationKind::kRoleList)
     co_await check_entry_growth(old_entry, *new_entry);
+  if (new_entry && new_entry->partitioning) validate_partitioned_table(*new_entry);
   if (new_entry) co_await retain_dependencies(old_entry, *new_entry);
   ++change_count_;
   record_name_changes(old_entry, new_entry.get());
@@ -529,6 +613,17 @@ void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
       entry.kind != RelationKind::kPublication && (adds_name || entry.kind != RelationKind::kTable);
   if (adds_name && !entry.schema.empty() && entry.database_oid != 0)
     new_names_.push_back(entry.get_qualified_name());
+  for (const Partition& partition : entry.partitioning.get_tree().partitions) {
+    const Partition* old_partition =
+        old_entry != nullptr ? old_entry->partitioning.find_partition(partition.oid) : nullptr;
+    const PartitionProperties& properties = partition.properties;
+    if (partition.parent_oid == 0 ||
+        (old_partition != nullptr && old_partition->properties.name == properties.name &&
+         old_partition->properties.schema == properties.schema))
+      continue;
+    has_unchecked_changes_ = true;
+    new_names_.push_back({properties.schema, properties.name});
+  }
   has_revoked_locks_ |= old_entry != nullptr &&
                         old_entry->lock_revocation_count != entry.lock_revocation_count &&
                         entry.kind != RelationKind::kRoleList;
@@ -550,6 +645,7 @@ Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
   for (IndexDescriptor& index : entry.indexes) oids.push_back(&index.oid);
   for (ForeignKey& key : entry.foreign_keys) oids.push_back(&key.oid);
   for (TriggerDescriptor& trigger : entry.triggers) oids.push_back(&trigger.oid);
+  for (PolicyDescriptor& policy : entry.policies) oids.push_back(&policy.oid);
   std::vector<DomainCheck> domain_checks;
   if (is_domain_type(entry.get_defined_type()))
     domain_checks = get_domain_definition(entry.get_defined_type()).checks;
@@ -562,8 +658,9 @@ Task<> CatalogStore::assign_oids(RelationDescriptor& entry) {
   // A schema also has the comments of its extensions.
   if (entry.kind == RelationKind::kSchema) co_return;
   std::erase_if(entry.comments, [&](const auto& comment) {
-    return std::ranges::none_of(
-        oids, [&](const uint32_t* oid) { return comment.first - *oid < kOidStride; });
+    return entry.partitioning.find_partition(comment.first) == nullptr &&
+           std::ranges::none_of(
+               oids, [&](const uint32_t* oid) { return comment.first - *oid < kOidStride; });
   });
 }
 
@@ -584,7 +681,10 @@ Task<uint32_t> CatalogStore::allocate_oid(uint32_t min_oid) {
     }
     state.next_oid = state.end_oid;
   }
-  while (state.next_oid == state.end_oid || state.next_oid <= min_oid) {
+  DistributedTransaction& transaction = transaction_.get_distributed_transaction();
+  const uint64_t skipped_id_block = loop_.cluster_view.get_map().skipped_id_block;
+  while (state.next_oid == state.end_oid || state.next_oid <= min_oid ||
+         state.oid_skipped_id_block != skipped_id_block) {
     Row parameters{Value::from_integer(kOidCounterId),
                    Value::from_integer(kInitialDatabaseOid + kOidStride),
                    Value::from_integer(reservation_size), Value::from_integer(0)};
@@ -607,7 +707,10 @@ Task<uint32_t> CatalogStore::allocate_oid(uint32_t min_oid) {
     state.end_oid = end_oid;
     state.next_oid = end_oid - kOidReservationSize;
     state.oid_abandonment_version = abandonment_version;
+    state.oid_reservation_timestamp = transaction.get_latest_timestamp();
+    state.oid_skipped_id_block = skipped_id_block;
   }
+  transaction.observe_timestamp(state.oid_reservation_timestamp);
   co_return std::exchange(state.next_oid, state.next_oid + kOidStride);
 }
 

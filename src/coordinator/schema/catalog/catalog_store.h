@@ -66,7 +66,8 @@ class CatalogStore {
   // Returns the entries that have `entry` among their list_dependencies, ordered by OID. Unless the
   // caller holds EntryLock::kExclusive on it, other transactions can be adding more.
   Task<std::vector<DescriptorPtr>> list_dependents(const RelationDescriptor& entry);
-  // Returns the entries of a database, or with 0 the databases, ordered by OID.
+  // Returns the entries of a database, or with 0 the databases, ordered by OID. Partitions are
+  // kPartition entries: see project_listed_partitions.
   Task<std::vector<DescriptorPtr>> list_entries(uint32_t database_oid);
   // Locks and returns those that satisfy `predicate`, including any that are renamed meanwhile. The
   // caller holds a lock that keeps other entries from starting to satisfy it.
@@ -88,6 +89,10 @@ class CatalogStore {
   // of entry but a table.
   Task<DescriptorPtr> replace_entry(const RelationDescriptor& old_entry, RelationDescriptor entry);
   Task<> delete_entry(const RelationDescriptor& entry);
+  // For a standby. Replaces locked entries of one database by `new_entries`, which another cluster
+  // has validated, and which keep their OIDs and versions. It derives the kIndex entries.
+  Task<> overwrite_entries(std::span<const DescriptorPtr> old_entries,
+                           std::span<const DescriptorPtr> new_entries);
 
   // Returns a version that no entry has had, even in a transaction that was rolled back.
   uint64_t allocate_version();

@@ -16,6 +16,7 @@ bool is_same_definition(const DescriptorPtr& left, const DescriptorPtr& right) {
 bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right) {
   if (left == right) return true;
   return left && right && left->get_relation_version() == right->get_relation_version() &&
+         left->oid == right->oid &&
          // The privileges of a function decide whether it is inlined.
          (left->kind != RelationKind::kRoutine || left->acl == right->acl) &&
          left->primary_key_name == right->primary_key_name &&

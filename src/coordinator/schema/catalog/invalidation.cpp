@@ -99,7 +99,11 @@ void register_catalog_handlers(LoopContext& loop) {
       [&](const proto::CountSessionsRequest& request, RpcCaller caller) {
         proto::CountSessionsResponse response;
         for (SessionActivity* activity : loop.sessions) {
-          if (activity->get_session().catalog.get_database_oid() != request.database_oid())
+          const SessionContext& session = activity->get_session();
+          const bool is_match = request.role_oid() != 0
+                                    ? session.settings.get_login_role().oid == request.role_oid()
+                                    : session.catalog.get_database_oid() == request.database_oid();
+          if (!is_match || (request.omits_background_sessions() && !activity->terminate_session))
             continue;
           response.set_session_count(response.session_count() + 1);
           if (request.terminates() && activity->terminate_session) activity->terminate_session();
@@ -162,6 +166,11 @@ Task<DatabaseSessions> count_database_sessions(RpcNode& rpc_node, const ClusterV
   proto::CountSessionsRequest request;
   request.set_terminates(terminates);
   request.set_database_oid(database_oid);
+  return count_sessions(rpc_node, cluster_view, std::move(request));
+}
+
+Task<DatabaseSessions> count_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                      proto::CountSessionsRequest request) {
   DatabaseSessions sessions;
   TaskGroup calls(rpc_node.get_loop());
   for (const CoordinatorLoop& recipient : list_coordinator_loops(rpc_node, cluster_view))

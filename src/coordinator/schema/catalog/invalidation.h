@@ -11,8 +11,9 @@
 namespace tessera {
 
 namespace proto {
+class CountSessionsRequest;
 class InvalidateTablesRequest;
-}
+}  // namespace proto
 
 // How long a loop trusts a cached entry that no shard checks, such as a view or the absence of a
 // name. DDL on such entries is acknowledged this much later if a coordinator does not answer.
@@ -51,5 +52,7 @@ struct DatabaseSessions {
 // With `terminates`, the sessions also start to close.
 Task<DatabaseSessions> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
                                                uint32_t database_oid, bool terminates);
+Task<DatabaseSessions> count_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,
+                                      proto::CountSessionsRequest request);
 
 }  // namespace tessera

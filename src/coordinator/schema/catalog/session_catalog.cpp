@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "catalog/databases.h"
+#include "catalog/policies.h"
 #include "coordinator/commands/ddl/temporary_tables.h"
 #include "coordinator/introspection/system_catalogs/system_table.h"
 #include "coordinator/routines/session_functions.h"
@@ -15,6 +17,13 @@
 #include "sql/parser/extension_list.h"
 
 namespace tessera {
+namespace {
+
+bool has_stored_queries(const DescriptorPtr& entry) {
+  return entry->kind == RelationKind::kView || entry->has_row_security;
+}
+
+}  // namespace
 
 DescriptorPtr make_queryable(const DescriptorPtr& entry) {
   if (!entry || entry->kind != RelationKind::kSequence) return entry;
@@ -77,6 +86,7 @@ Task<> SessionCatalog::select_database(std::string name) {
     const DescriptorPtr database = co_await find_entry(key, Source::kCache);
     if (!database)
       throw SqlError(SqlState::kInvalidCatalogName, R"(database "{}" does not exist)", name);
+    default_collation_ = get_database_collation(*database);
     if (co_await lock_resolved_relations({&database, 1}, stamp))
       co_return select_database(database->oid, name);
   }
@@ -357,7 +367,13 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
     if (name.is_function) {
       if (source == Source::kCache && !can_name_stored_function(name)) continue;
       if (!visited_functions.emplace(name.schema, name.name).second) continue;
-      for (DescriptorPtr& routine : co_await find_routines(name, source)) {
+      std::vector<DescriptorPtr> routines = co_await find_routines(name, source);
+      // The call can be a cast.
+      if (routines.empty() && !is_builtin_function_name(get_session_functions(), name.name)) {
+        if (DescriptorPtr type = co_await find_type(name, source))
+          routines.push_back(std::move(type));
+      }
+      for (DescriptorPtr& routine : routines) {
         ++unchecked_lookup_count_;
         if (visited_oids.insert(routine->oid).second) descriptors.push_back(std::move(routine));
       }
@@ -378,7 +394,7 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
     if (descriptor && visited_oids.insert(descriptor->oid).second)
       descriptors.push_back(std::move(descriptor));
   }
-  if (std::ranges::count(descriptors, RelationKind::kView, &RelationDescriptor::kind) > 0)
+  if (std::ranges::any_of(descriptors, has_stored_queries))
     co_await add_view_sources(descriptors, source);
   co_return descriptors;
 }
@@ -474,9 +490,10 @@ Task<> SessionCatalog::add_view_sources(std::vector<DescriptorPtr>& descriptors,
   for (const DescriptorPtr& descriptor : descriptors) visited_oids.insert(descriptor->oid);
   for (size_t index = 0; index < descriptors.size(); ++index) {  // NOLINT(modernize-loop-convert)
     const DescriptorPtr view = descriptors[index];
-    if (view->kind != RelationKind::kView) continue;
+    if (!has_stored_queries(view)) continue;
     std::vector<uint32_t> oids;
-    for (const ViewSource& view_source : view->get_view().sources) oids.push_back(view_source.oid);
+    for (const ViewSource* view_source : list_query_sources(*view))
+      oids.push_back(view_source->oid);
     for (const ObjectReference& reference : view->references) {
       if (!reference.encoded_routine.empty()) oids.push_back(reference.oid);
     }

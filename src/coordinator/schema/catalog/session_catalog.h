@@ -60,6 +60,7 @@ class SessionCatalog : public CatalogStore {
   void select_database(uint32_t oid, std::string name);
 
   [[nodiscard]] uint32_t get_database_oid() const { return database_oid_; }
+  [[nodiscard]] Collation get_default_collation() const { return default_collation_; }
   [[nodiscard]] const std::string& get_database_name() const { return database_name_; }
   [[nodiscard]] CatalogKey make_key(QualifiedName name) const {
     return {database_oid_, std::move(name.schema), std::move(name.name)};
@@ -190,6 +191,7 @@ class SessionCatalog : public CatalogStore {
   SessionAccess& access_;
   std::string database_name_;
   uint32_t database_oid_ = kInitialDatabaseOid;
+  Collation default_collation_ = Collation::kDefault;
   // Unique in the cluster, or 0.
   uint64_t temporary_schema_id_ = 0;
   uint64_t unchecked_lookup_count_ = 0;

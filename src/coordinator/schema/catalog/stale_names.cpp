@@ -1,5 +1,6 @@
 #include "coordinator/schema/catalog/stale_names.h"
 
+#include "catalog/partition_tables.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/schema/access_control/role_directory.h"
 
@@ -17,6 +18,7 @@ Task<std::vector<DescriptorPtr>> find_shadowed_entries(SessionContext& session,
       names, [&](const QualifiedName& name) { return roles->find_role(name.schema) == nullptr; });
   if (names.empty()) co_return entries;
   entries = co_await session.catalog.list_entries();
+  project_listed_partitions(entries);
   std::erase_if(entries, [&](const DescriptorPtr& entry) {
     return std::ranges::none_of(names, [&](const QualifiedName& name) {
       return name.name == entry->name && name.schema != entry->schema;

@@ -41,6 +41,7 @@ std::string format_stored_type(DataType type) {
   }
   // The SQL name `character` implies the length 1.
   if (scalar_type == TypeId::kBpchar && type.typmod == kNoTypmod) return "bpchar" + suffix;
+  if (scalar_type == TypeId::kBit && type.typmod == kNoTypmod) return R"("bit")" + suffix;
   return format_type_name(type);
 }
 

@@ -67,12 +67,13 @@ Task<bool> AccessShareLocks::request_lock(const RelationDescriptor& table,
   // Only a started transaction can be canceled. nextval calls this within a running statement.
   if (!transaction_.has_started()) transaction_.begin_statement();
   transaction_.throw_if_canceled();
-  const bool can_wait = is_announced_by_other(table.oid);
-  Holder holder = co_await acquire_shared_lock(table.oid, settings_.get_values().lock_timeout,
-                                               wait_policy == LockWaitPolicy::kWait);
+  const bool can_wait = is_announced_by_other(table.get_root_oid());
+  Holder holder =
+      co_await acquire_shared_lock(table.get_root_oid(), settings_.get_values().lock_timeout,
+                                   wait_policy == LockWaitPolicy::kWait);
   if (!holder) co_return false;
   add_lock(table, std::make_shared<Holder>(std::move(holder)));
-  if (can_wait || is_announced_by_other(table.oid)) record_wait();
+  if (can_wait || is_announced_by_other(table.get_root_oid())) record_wait();
   co_return true;
 }
 
@@ -172,17 +173,17 @@ void AccessShareLocks::end_transaction(bool is_outcome_known,
 
 Task<bool> AccessShareLocks::exclude_other_sessions(const RelationDescriptor& table,
                                                     LockWaitPolicy wait_policy) {
-  const AdvisoryLocks::LockId id = make_lock_id(table.oid, /*is_shared=*/false);
+  const AdvisoryLocks::LockId id = make_lock_id(table.get_root_oid(), /*is_shared=*/false);
   transaction_.begin_statement();
   if (!co_await request_advisory_lock(transaction_.get_distributed_transaction(), id,
                                       wait_policy == LockWaitPolicy::kWait)) {
     throw make_table_lock_error(table);
   }
-  if (is_announced_by_other(table.oid)) record_wait();
-  AnnouncementResult& result = announcement_results_.at(table.oid);
+  if (is_announced_by_other(table.get_root_oid())) record_wait();
+  AnnouncementResult& result = announcement_results_.at(table.get_root_oid());
   if (result == AnnouncementResult::kHasCommittingReader) {
     // A reader that is still committing now has lost its lock.
-    LockAnnouncement announcement{{table.oid}, announcing_id_};
+    LockAnnouncement announcement{{table.get_root_oid()}, announcing_id_};
     if (co_await confirm_announcement(loop_, std::move(announcement)))
       result = AnnouncementResult::kComplete;
   }
@@ -223,9 +224,9 @@ bool AccessShareLocks::can_be_replaced(const RelationDescriptor& table) const {
 }
 
 bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {
-  TableLock* lock = find_lock(table.oid);
+  TableLock* lock = find_lock(table.get_root_oid());
   if (lock == nullptr) {
-    if (can_be_announced(loop_, table.oid)) return false;
+    if (can_be_announced(loop_, table.get_root_oid())) return false;
     add_lock(table, nullptr);
     return true;
   }
@@ -255,15 +256,16 @@ AccessShareLocks::TableLock* AccessShareLocks::find_lock(uint32_t table_oid) {
 
 void AccessShareLocks::add_lock(const RelationDescriptor& table, std::shared_ptr<Holder> holder) {
   // A new table's token matters only if it makes requests carry an earlier, single one.
-  const bool has_token = !holder && (tokens_.size() < 2 || !new_table_oids_.contains(table.oid));
-  locks_.push_back({table.oid, table.lock_revocation_count, transaction_.get_statement_number(),
-                    std::move(holder), has_token});
+  const bool has_token =
+      !holder && (tokens_.size() < 2 || !new_table_oids_.contains(table.get_root_oid()));
+  locks_.push_back({table.get_root_oid(), table.lock_revocation_count,
+                    transaction_.get_statement_number(), std::move(holder), has_token});
   if (!has_token) return;
   // Requests omit a single token, because the table's version changes with it. That is false for a
   // relation that an abandonment has removed only from the catalog, so a possibly outdated `table`
   // gets two.
   tokens_.insert(tokens_.end(), can_have_missed_invalidation(loop_) ? 2 : 1,
-                 make_lock_token(table.oid, table.lock_revocation_count));
+                 make_lock_token(table.get_root_oid(), table.lock_revocation_count));
   transaction_.get_distributed_transaction().set_lock_tokens(tokens_);
 }
 

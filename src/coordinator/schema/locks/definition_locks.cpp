@@ -29,6 +29,9 @@ bool needs_access_exclusive(const ast::AlterAction& action) {
 std::vector<ast::TableName> list_altered_relations(const ast::Statement& statement) {
   if (const auto* truncate = std::get_if<ast::TruncateStatement>(&statement.node))
     return truncate->tables;
+  if (const auto* refresh = find_change<ast::RefreshStatement>(statement);
+      refresh != nullptr && !refresh->is_concurrent)
+    return {refresh->name};
   std::span<const ast::ObjectName> objects;
   if (const auto* drop = find_change<ast::DropStatement>(statement)) {
     objects = drop->objects;
@@ -38,16 +41,24 @@ std::vector<ast::TableName> list_altered_relations(const ast::Statement& stateme
     objects = {&creation->table, 1};
   } else if (const auto* removal = find_change<ast::DropTriggerStatement>(statement)) {
     objects = {&removal->table, 1};
+  } else if (const auto* policy = find_change<ast::PolicyStatement>(statement)) {
+    objects = {&policy->table, 1};
   } else if (const auto* rename = find_change<ast::RenameStatement>(statement)) {
     objects = {&rename->object, 1};
   } else if (const auto* alter = find_change<ast::AlterStatement>(statement);
              alter != nullptr && std::ranges::any_of(alter->actions, needs_access_exclusive)) {
+    // Readers of the parent need not end before it gets another partition.
+    if (const ast::AlterAction& action = alter->actions.front();
+        action.kind == ast::AlterAction::Kind::kAttachPartition &&
+        alter->object.kind == ast::ObjectKind::kTable)
+      return {action.partition.value().table};
     objects = {&alter->object, 1};
   }
   std::vector<ast::TableName> names;
   for (const ast::ObjectName& object : objects) {
     if (object.kind == ast::ObjectKind::kTable || object.kind == ast::ObjectKind::kView ||
-        object.kind == ast::ObjectKind::kSequence)
+        object.kind == ast::ObjectKind::kSequence ||
+        object.kind == ast::ObjectKind::kMaterializedView)
       names.push_back(object.name);
   }
   return names;
@@ -105,7 +116,7 @@ Task<> lock_view_sources(SessionContext& session, const ast::CreateViewStatement
 
 // Returns false if `table` can still have readers, whose locks must be revoked.
 Task<bool> wait_for_readers(SessionContext& session, const RelationDescriptor& table) {
-  co_await session.access_share_locks.announce_lock(table.oid);
+  co_await session.access_share_locks.announce_lock(table.get_root_oid());
   co_return co_await session.access_share_locks.exclude_other_sessions(table,
                                                                        LockWaitPolicy::kWait);
 }
@@ -134,8 +145,11 @@ Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statemen
       view != nullptr && !relations.empty())
     co_await lock_view_sources(session, *view, *relations.front());
   if (relations.size() > 1) {
-    std::vector<uint32_t> oids(relations.size());
-    std::ranges::transform(relations, oids.begin(), &RelationDescriptor::oid);
+    std::vector<uint32_t> oids;
+    for (const DescriptorPtr& relation : relations) {
+      if (std::ranges::count(oids, relation->get_root_oid()) == 0)
+        oids.push_back(relation->get_root_oid());
+    }
     co_await session.access_share_locks.announce_locks(std::move(oids));
   }
   for (const DescriptorPtr& relation : relations) {
@@ -162,8 +176,8 @@ Task<> lock_altered_tables(SessionContext& session, const ast::Statement& statem
 Task<DescriptorPtr> exclude_table_readers(SessionContext& session, DescriptorPtr table) {
   if (!is_shared_relation(table) || co_await wait_for_readers(session, *table)) co_return table;
   RelationDescriptor changed = *table;
-  changed.lock_revocation_count =
-      co_await session.access_share_locks.revoke_locks(table->oid, table->lock_revocation_count);
+  changed.lock_revocation_count = co_await session.access_share_locks.revoke_locks(
+      table->get_root_oid(), table->lock_revocation_count);
   co_return co_await (table->kind == RelationKind::kTable
                           ? store_table_version(session, table, std::move(changed))
                           : session.catalog.replace_entry(*table, std::move(changed)));

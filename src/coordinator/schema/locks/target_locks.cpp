@@ -47,6 +47,12 @@ LockMode get_target_mode(const RelationUse& use, std::span<const RelationUse> us
   return has_written_view ? LockMode::kRowExclusive : LockMode::kRowShare;
 }
 
+SqlError make_unpopulated_error(const RelationDescriptor& view) {
+  return SqlError(SqlState::kObjectNotInPrerequisiteState,
+                  R"(materialized view "{}" has not been populated)", view.name)
+      .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
+}
+
 bool is_target(const RelationUse& use) {
   return use.relation != nullptr && use.privileges != kSelectPrivilege &&
          use.relation->kind == RelationKind::kTable &&
@@ -79,16 +85,17 @@ Task<bool> TargetLocks::lock_relations(std::span<const DescriptorPtr> relations,
     co_return targets_.size() == target_count || session_.catalog.get_stamp() == stamp;
   const RelationDescriptor& table = *use->relation;
   AccessShareLocks& access_share_locks = session_.access_share_locks;
-  const bool is_announced = access_share_locks.is_announced_by_other(make_writer_oid(table.oid));
+  const bool is_announced =
+      access_share_locks.is_announced_by_other(make_writer_oid(table.get_root_oid()));
   // As in PostgreSQL, the transaction's snapshot precedes the wait.
   co_await session_.transaction.fix_snapshot();
   const LockMode mode = get_target_mode(*use, uses);
   const bool is_locked = co_await try_lock_first_shard(session_, table, mode, earlier_lock_count_);
   if (!is_locked && ++failure_count_ == kMaxFailureCount)
     throw make_changing_table_error(table.name);
-  if (is_locked) targets_.push_back({table.oid, mode, /*is_locked=*/true});
+  if (is_locked) targets_.push_back({table.get_root_oid(), mode, /*is_locked=*/true});
   if (!is_locked || is_announced ||
-      access_share_locks.is_announced_by_other(make_writer_oid(table.oid)))
+      access_share_locks.is_announced_by_other(make_writer_oid(table.get_root_oid())))
     access_share_locks.record_wait();
   co_return false;
 }
@@ -111,16 +118,18 @@ Task<bool> TargetLocks::wait_for_targets(std::span<const RelationUse> uses) {
   } catch (const SqlError& error) {
     if (error.sqlstate != SqlState::kStalePlan) throw;
   }
-  targets_.push_back({use->relation->oid, mode, /*is_locked=*/true});
+  targets_.push_back({use->relation->get_root_oid(), mode, /*is_locked=*/true});
   session_.access_share_locks.record_wait();
   co_return false;
 }
 
 const RelationUse* TargetLocks::record_targets(std::span<const RelationUse> uses) {
   for (const RelationUse& use : uses) {
+    if (!use.relation->get_view().is_populated) throw make_unpopulated_error(*use.relation);
     if (!is_target(use)) continue;
-    const uint32_t table_oid = use.relation->oid;
+    const uint32_t table_oid = use.relation->get_root_oid();
     const LockMode mode = get_target_mode(use, uses);
+    if (mode == LockMode::kRowExclusive) session_.published_writes.record_write(*use.relation);
     if (std::ranges::any_of(targets_, [&](const Target& target) {
           return target.table_oid == table_oid && target.mode == mode;
         })) {
@@ -139,9 +148,9 @@ Task<> TargetLocks::retain_targets(std::span<const RelationUse> uses) {
   for (const RelationUse& use : uses) {
     if (!is_target(use)) continue;
     const LockMode mode = get_target_mode(use, uses);
-    if (session_.access_share_locks.has_shard_lock(use.relation->oid, mode)) continue;
+    if (session_.access_share_locks.has_shard_lock(use.relation->get_root_oid(), mode)) continue;
     if (co_await try_lock_on_shards(session_, *use.relation, {mode}))
-      session_.access_share_locks.record_shard_lock(use.relation->oid, mode);
+      session_.access_share_locks.record_shard_lock(use.relation->get_root_oid(), mode);
   }
 }
 
@@ -186,7 +195,8 @@ Task<> wait_for_target_statements(SessionContext& session, const RelationDescrip
     if ((get_conflicting_modes(policy.mode) & get_mode_bit(mode)) == 0) continue;
     session.transaction.throw_if_canceled();
     const auto holder = create_holder(session, session.settings.get_values().lock_timeout);
-    const AdvisoryLocks::LockId id{make_statement_key(table.oid, mode, announcing_id), false};
+    const AdvisoryLocks::LockId id{make_statement_key(table.get_root_oid(), mode, announcing_id),
+                                   false};
     if (!co_await request_advisory_lock(*holder, id, policy.wait_policy == LockWaitPolicy::kWait))
       throw make_table_lock_error(table);
   }

@@ -87,7 +87,7 @@ Task<bool> try_lock_table(SessionContext& session, const TableRequest& request) 
   if (request.mode == kWriteBlockingChangeLock) {
     progress.emplace(session.progress, std::string(request.command), table.get());
     session.progress.start_phase("waiting for writers");
-    co_await session.access_share_locks.announce_lock(make_writer_oid(table->oid));
+    co_await session.access_share_locks.announce_lock(make_writer_oid(table->get_root_oid()));
   }
   const size_t lock_count = session.access_share_locks.get_lock_count();
   co_await session.access_share_locks.lock_table(*table);

@@ -66,7 +66,7 @@ Token classify_word(std::string_view word) {
          {"select", "returning", "group", "having", "window", "order", "limit", "fetch"}},
         {kFrom, {"from"}},
         {kWith, {"with"}},
-        {kModification, {"insert", "update", "delete"}},
+        {kModification, {"insert", "update", "delete", "merge"}},
         {kValueClause, {"where", "on", "offset"}},
         {kUnreservedValueClause, {"set", "values"}},
         {kConflict, {"conflict"}},

@@ -177,7 +177,7 @@ std::optional<GroupKind> find_group_kind(SessionContext& session, const Statemen
   const std::optional<GroupKind> kind = find_plan_kind(*compiled.plan);
   // The first statement's timeout would include the time of all members.
   const bool is_allowed =
-      session.settings.get_values().statement_timeout == Duration::zero() &&
+      session.settings.get_values().get_statement_timeout() == Duration::zero() &&
       (kind == GroupKind::kRead || !session.settings.get_transaction_modes().is_read_only);
   if (!kind || !is_allowed || !compiler.is_current(*portal.statement) ||
       !is_statement_authorized(session, compiled) ||

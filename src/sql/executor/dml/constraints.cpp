@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "catalog/table_indexes.h"
+#include "sql/executor/partition_routing.h"
 #include "sql/plan/shard_access.h"
 #include "sql/plan/stored_text.h"
 #include "types/key_codec.h"
@@ -40,6 +41,15 @@ SqlError describe_failing_row(SqlError error, const RelationDescriptor& relation
   return error;
 }
 
+// `partition` can be null.
+bool is_not_null_in_leaf(const Partitioning& partitioning, const Partition* partition,
+                         uint32_t column_index) {
+  for (; partition != nullptr; partition = partitioning.find_partition(partition->parent_oid)) {
+    if (std::ranges::count(partition->not_null_columns, column_index) > 0) return true;
+  }
+  return false;
+}
+
 std::string quote_column_name(const std::string& name) {
   const bool is_plain = !absl::ascii_isdigit(name[0]) && std::ranges::all_of(name, [](char byte) {
     return absl::ascii_islower(byte) || absl::ascii_isdigit(byte) || byte == '_';
@@ -50,18 +60,30 @@ std::string quote_column_name(const std::string& name) {
 }  // namespace
 
 void check_row_constraints(const RelationDescriptor& relation,
-                           const ExpressionList& check_constraints, std::span<const Value> row,
-                           EvaluationContext& context) {
+                           std::span<const ExpressionPtr> check_constraints,
+                           std::span<const Value> row, EvaluationContext& context) {
+  const Partitioning& partitioning = relation.partitioning;
+  const Partition* leaf = partitioning ? find_row_leaf(relation, row) : nullptr;
+  if (partitioning && leaf == nullptr)
+    throw describe_failing_row(make_routing_error(relation, row), relation, row, context.functions);
+  const size_t constraint_count = relation.check_constraints.size();
+  for (const ExpressionPtr& policy_check : check_constraints.subspan(constraint_count))
+    evaluate_expression(*policy_check, row, context);
   for (size_t index = 0; index < row.size(); ++index) {
     const ColumnDescriptor& column = relation.columns[index];
-    if (!row[index].is_null() || !column.is_not_null) continue;
+    if (!row[index].is_null() ||
+        !(column.is_not_null || is_not_null_in_leaf(partitioning, leaf, index)))
+      continue;
     SqlError error(SqlState::kNotNullViolation,
                    R"(null value in column "{}" of relation "{}" violates not-null constraint)",
                    column.name, relation.name);
     error.column_name = column.name;
     throw describe_failing_row(std::move(error), relation, row, context.functions);
   }
-  for (size_t index = 0; index < check_constraints.size(); ++index) {
+  for (size_t index = 0; index < constraint_count; ++index) {
+    if (leaf != nullptr &&
+        !partitioning.is_within(leaf->oid, relation.check_constraints[index].partition_oid))
+      continue;
     const Value result = evaluate_expression(*check_constraints[index], row, context);
     if (result.is_null() || result.get_bool()) continue;
     const std::string& name = relation.check_constraints[index].name;
@@ -76,7 +98,15 @@ void check_row_constraints(const RelationDescriptor& relation,
 void encode_primary_key(const RelationDescriptor& relation, std::span<const Value> row,
                         std::string& key) {
   key.clear();
+  if (relation.partitioning)
+    key = encode_storage_number(relation.partitioning.route_row(row).storage_number);
   for (const uint32_t index : relation.primary_key) append_key_value(row[index], key);
+}
+
+void encode_updated_key(const RelationDescriptor& relation, std::span<const Value> row,
+                        std::string_view old_key, std::string& key) {
+  encode_primary_key(relation, row, key);
+  if (relation.primary_key.empty()) key += old_key.substr(key.size());
 }
 
 SqlError make_duplicate_key_error(const RelationDescriptor& relation, std::span<const Value> row,
@@ -99,6 +129,12 @@ SqlError make_duplicate_key_error(const RelationDescriptor& relation, const Inde
                  "duplicate key value violates unique constraint \"{}\"", index.name);
   error.detail = fmt::format("Key ({})=({}) already exists.", absl::StrJoin(names, ", "),
                              absl::StrJoin(texts, ", "));
+  if (index.is_exclusion) {
+    error = SqlError(SqlState::kExclusionViolation,
+                     R"(conflicting key value violates exclusion constraint "{}")", index.name);
+    error.detail = fmt::format("Key ({})=({}) conflicts with an existing key.",
+                               absl::StrJoin(names, ", "), absl::StrJoin(texts, ", "));
+  }
   error.schema_name = relation.schema;
   error.table_name = relation.name;
   error.constraint_name = index.name;

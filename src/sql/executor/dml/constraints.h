@@ -10,14 +10,19 @@
 namespace tessera {
 
 // Throws 23502 or 23514 for the first violated constraint, in PostgreSQL's order.
-// `check_constraints` is parallel to RelationDescriptor::check_constraints.
+// `check_constraints` is parallel to RelationDescriptor::check_constraints. Further elements are
+// row security checks, which raise their own errors.
 void check_row_constraints(const RelationDescriptor& relation,
-                           const ExpressionList& check_constraints, std::span<const Value> row,
-                           EvaluationContext& context);
+                           std::span<const ExpressionPtr> check_constraints,
+                           std::span<const Value> row, EvaluationContext& context);
 
 // Replaces `key` with the encoded primary key of `row`.
+// The key of a partitioned table starts with the storage number of the row's leaf.
 void encode_primary_key(const RelationDescriptor& relation, std::span<const Value> row,
                         std::string& key);
+// The same for the new version of the row `old_key`, which keeps a generated key.
+void encode_updated_key(const RelationDescriptor& relation, std::span<const Value> row,
+                        std::string_view old_key, std::string& key);
 
 // Returns the 23505 error for a `row` whose primary key exists.
 SqlError make_duplicate_key_error(const RelationDescriptor& relation, std::span<const Value> row,

@@ -26,7 +26,8 @@ constexpr size_t kMaxGroupByteCount = size_t{4} << 20;
 
 // Works on groups of consecutive rows that have no arbiter key in common. It probes their global
 // entries, which locks the unused keys. A row whose key is in use goes to the shard of the row that
-// has it, and any other row to its own shard, where the local arbiters decide.
+// has it, and any other row to its own shard, where the local arbiters decide. A row that
+// conflicts in an exclusion constraint is not sent.
 class GlobalUpsertOperator final : public Operator {
  public:
   GlobalUpsertOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
@@ -36,14 +37,20 @@ class GlobalUpsertOperator final : public Operator {
         context_(context),
         is_ordered_(context.dispatcher->requires_lock_order()) {
     for (const BoundIndex& index : insert_.indexes) {
-      if (index.is_global && is_arbiter(*insert_.on_conflict, index)) arbiters_.push_back(&index);
+      if ((index.is_global || index.descriptor.is_exclusion) &&
+          is_arbiter(*insert_.on_conflict, index))
+        arbiters_.push_back(&index);
     }
   }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (results_.empty()) {
-      if (!input_.has_next_row())
+      if (!input_.has_next_row()) {
         co_await input_.replace_rows(context_.writes_row_by_row ? 1 : kBatchRowCount);
+        // A source that sizes its batches by time counts the requests too, and shrinks to one row.
+        if (!context_.writes_row_by_row && !node_.is_row_by_row)
+          co_await input_.buffer_rows(kBatchRowCount, /*obeys_budget=*/true);
+      }
       co_await ComputationStep(context_, [&] { take_group(); });
       // A statement without rows sends one request too, which checks the relation's version.
       if (!group_.empty() || (first_ordinal_ == 0 && input_.is_exhausted())) co_await write_group();
@@ -126,10 +133,12 @@ class GlobalUpsertOperator final : public Operator {
       if (!group_.empty() && has_single_rows) return;
       for (size_t number = 0; number < arbiters_.size(); ++number) {
         IndexEntry& entry = row.entries[number];
-        entry.assign_row(*arbiters_[number], row.values, /*row_key=*/"-", context_);
-        if (!entry.is_unique()) continue;
+        std::string key;
+        if (insert_.relation->partitioning) encode_primary_key(*insert_.relation, row.values, key);
+        entry.assign_row(*arbiters_[number], row.values, key + "-", context_);
+        if (!entry.is_constrained()) continue;
         require_current_entries(arbiters_[number]->descriptor);
-        if (!keys.emplace(number, entry.get_local_key()).second) return;
+        if (!keys.emplace(number, entry.make_key_prefix(kLocalEntryTag)).second) return;
       }
       if (insert_.on_conflict->triggers && !try_add_local_keys(row.values, keys)) return;
       byte_count += get_row_memory_size(row.values);
@@ -140,6 +149,9 @@ class GlobalUpsertOperator final : public Operator {
   Task<> write_group() {
     // The probes must see the keys that other queries of the statement have written.
     if (!context_.global_entry_changes.empty()) co_await write_global_entries(context_);
+    for (size_t number = 0; number < arbiters_.size(); ++number) {
+      if (arbiters_[number]->descriptor.is_exclusion) co_await skip_excluded_rows(number);
+    }
     do {
       for (size_t number = 0; number < arbiters_.size(); ++number) co_await probe_keys(number);
       co_await send_rows(encode_rows());
@@ -149,6 +161,31 @@ class GlobalUpsertOperator final : public Operator {
       if (insert_.on_conflict->triggers)
         co_await fire_update_triggers(*insert_.on_conflict->triggers);
     } while (std::ranges::any_of(group_, &ProposedRow::is_pending));
+  }
+
+  Task<> skip_excluded_rows(size_t number) {
+    const BoundIndex& arbiter = *arbiters_[number];
+    std::string lookups;
+    for (size_t index = 0; index < group_.size(); ++index) {
+      const ProposedRow& row = group_[index];
+      const IndexEntry& entry = row.entries[number];
+      if (!row.is_pending || !entry.is_constrained()) continue;
+      GlobalEntryOperation{
+          .kind = Kind::kLookUp,
+          .index_id = arbiter.descriptor.id,
+          .entry_shard = arbiter.is_global
+                             ? entry.get_global_shard(context_.shard_count)
+                             : get_row_shard(*insert_.relation, row.values, context_.shard_count),
+          .key = entry.make_key_prefix(arbiter.is_global ? kGlobalEntryTag : kLocalEntryTag),
+          .ordinal = static_cast<int64_t>(index),
+          .values = entry.get_values()}
+          .encode_operation(lookups);
+    }
+    if (lookups.empty()) co_return;
+    context_.can_have_waited = true;
+    for (const size_t index : co_await context_.services->find_excluded_rows(
+             insert_.relation, arbiter.position, std::move(lookups)))
+      group_.at(index).is_pending = false;
   }
 
   // Removes the results with ConflictOutcome::kUpdatePending, and marks their rows to send again.
@@ -162,11 +199,32 @@ class GlobalUpsertOperator final : public Operator {
       Row change = std::move(result->second);
       results_.erase(result);
       ProposedRow& row = group_[index];
+      const std::optional<ConflictAction::Deferred>& deferred = insert_.on_conflict->deferred;
+      if (deferred && !co_await compute_deferred_update(*deferred, row.values, change)) continue;
       row.is_pending = co_await fire_row_triggers(triggers, kUpdateEvent, change, context_);
+      if (row.is_pending && deferred && deferred->check) {
+        co_await evaluate_session_expression(
+            *deferred->check, std::span(change).subspan(column_count, column_count), context_);
+      }
       std::ranges::copy(row.values, change.begin());
       change.resize(2 * column_count);
       row.triggered_values = std::move(change);
     }
+  }
+
+  // Sets the new columns of the change row `change`. Returns false if the condition does not hold.
+  Task<bool> compute_deferred_update(const ConflictAction::Deferred& deferred,
+                                     std::span<const Value> proposed_row, Row& change) {
+    Row pair(change.begin(), change.begin() + std::ssize(proposed_row));
+    pair.insert(pair.end(), proposed_row.begin(), proposed_row.end());
+    if (deferred.condition &&
+        !(co_await evaluate_session_expression(*deferred.condition, pair, context_)).is_true())
+      co_return false;
+    for (const auto& [index, value] : deferred.assignments) {
+      change[proposed_row.size() + index] =
+          co_await evaluate_session_expression(*value, pair, context_);
+    }
+    co_return true;
   }
 
   // Marks the rows to try again, and returns the inputs that insert the relocated ones.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sql/executor/dml/constraints.h"
+#include "sql/executor/partition_routing.h"
 #include "sql/executor/restrictions.h"
 #include "types/row_codec.h"
 
@@ -77,11 +78,12 @@ RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assig
       assignments_(assignments),
       check_constraints_(check_constraints),
       context_(context),
-      assigns_primary_key_(std::ranges::any_of(assignments,
-                                               [&](const Assignment& target) {
-                                                 return std::ranges::count(relation.primary_key,
-                                                                           target.column_index) > 0;
-                                               })),
+      assigns_primary_key_(std::ranges::any_of(
+          assignments,
+          [&](const Assignment& target) {
+            return std::ranges::count(relation.primary_key, target.column_index) > 0 ||
+                   relation.partitioning.is_key_column(target.column_index);
+          })),
       compares_rows_(std::ranges::any_of(assignments, [&](const Assignment& target) {
         return is_locked_key_column(relation, target.column_index) ||
                is_reference_column(relation, target.column_index);
@@ -101,6 +103,7 @@ void RowUpdater::compute_row(std::span<Value> row) {
 bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Value> row) {
   row = row.first(relation_.columns.size());
   if (compares_rows_) {
+    if (relation_.partitioning) check_row_movement(relation_, decode_storage_number(key), row);
     encode_reference_changes(relation_, old_row_, row, context_.encoded_reference_changes);
     if (has_changed_key(relation_, old_row_, row)) return false;
   }
@@ -116,7 +119,7 @@ bool RowUpdater::write_row(ShardId shard_id, std::string_view key, std::span<con
   stored_row_.clear();
   stored_row_.reserve(get_row_memory_size(row));
   encode_row(row, stored_row_);
-  if (assigns_primary_key_) encode_primary_key(relation_, row, new_key_);
+  if (assigns_primary_key_) encode_updated_key(relation_, row, key, new_key_);
   const std::string_view new_key = assigns_primary_key_ ? new_key_ : key;
   check_row_size(count_key_bytes(new_key, !relation_.primary_key.empty()) + stored_row_.size());
   if (new_key != key) return false;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "catalog/triggers.h"
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/dml/row_by_row_scope.h"
@@ -22,6 +23,7 @@ Task<bool> call_trigger(TriggerFunction& function, TriggerType event, std::span<
                         ExecutionContext& context) {
   if (!context.global_entry_changes.empty() && !function.is_row_local())
     co_await write_global_entries(context);
+  context.can_have_waited = true;
   co_return co_await function.call_function(event, row);
 }
 
@@ -68,8 +70,10 @@ const std::vector<std::shared_ptr<TriggerFunction>>& get_functions(const Trigger
       ->functions;
 }
 
-// Returns the event of a row that has no conflict.
-TriggerType get_main_event(const TriggerSet& triggers) {
+TriggerType get_change_event(const TriggerSet& triggers, std::span<const Value> change_row) {
+  const auto outcome = static_cast<ConflictOutcome>(change_row.back().get_integer());
+  if (outcome == ConflictOutcome::kDeleted) return kDeleteEvent;
+  if (outcome != ConflictOutcome::kNoConflict) return kUpdateEvent;
   return (triggers.events & kInsertEvent) != 0 ? kInsertEvent : triggers.events;
 }
 
@@ -86,8 +90,11 @@ bool has_key_event(const RelationDescriptor& table, TriggerType event, std::span
 
 class RowTriggerOperator final : public Operator {
  public:
-  RowTriggerOperator(const TriggerSet& triggers, OperatorPtr input, ExecutionContext& context)
-      : triggers_(triggers), input_(std::move(input)), context_(context) {}
+  RowTriggerOperator(const TriggerNode& node, OperatorPtr input, ExecutionContext& context)
+      : triggers_(*node.triggers),
+        event_(node.event),
+        input_(std::move(input)),
+        context_(context) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     // A COPY must take the ordinal of a skipped row between those of the inserted rows.
@@ -99,8 +106,7 @@ class RowTriggerOperator final : public Operator {
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       bool is_kept = false;
       try {
-        is_kept = co_await fire_row_triggers(triggers_, get_main_event(triggers_),
-                                             batch.get_row(index), context_);
+        is_kept = co_await fire_row_triggers(triggers_, event_, batch.get_row(index), context_);
       } catch (SqlError& error) {
         if (is_copy) error.row_ordinal = context_.services->find_copy_ordinal(/*skipped_count=*/0);
         throw;
@@ -115,6 +121,7 @@ class RowTriggerOperator final : public Operator {
 
  private:
   const TriggerSet& triggers_;
+  TriggerType event_;
   OperatorPtr input_;
   ExecutionContext& context_;
 };
@@ -163,7 +170,7 @@ class StatementTriggerOperator final : public Operator {
     started.push_back({node_.triggers, functions_,
                        triggers_.captures_rows() ? changed_rows_.get_spool() : nullptr,
                        std::vector<bool>(functions_.size())});
-    for (TriggerType event = kInsertEvent; event <= kUpdateEvent; event *= 2) {
+    for (const TriggerType event : {kInsertEvent, kUpdateEvent, kDeleteEvent}) {
       for (size_t index = 0; index < functions_.size(); ++index) {
         const BoundTrigger& trigger = triggers_.triggers[index];
         if (!functions_[index] || !trigger.matches_type(kBeforeTrigger, event & new_events))
@@ -211,12 +218,13 @@ class StatementTriggerOperator final : public Operator {
 
   // Appends the change row `row` to TriggerEvents::rows, unless it has no event.
   Task<> capture_row(std::span<Value> row) {
-    const TriggerType event =
-        row.back().get_integer() != 0 ? kUpdateEvent : get_main_event(triggers_);
+    const TriggerType event = get_change_event(triggers_, row);
     std::string firing_flags(functions_.size(), 0);
     for (size_t index = 0; index < functions_.size(); ++index) {
       const BoundTrigger& trigger = triggers_.triggers[index];
-      if (!functions_[index] || !trigger.matches_type(kRowTrigger, event)) continue;
+      if (!functions_[index] || !trigger.matches_type(kRowTrigger, event) ||
+          !is_trigger_applicable(*triggers_.relation, *trigger.descriptor, event, row))
+        continue;
       if (trigger.condition && !co_await test_trigger_condition(*trigger.condition, row, context_))
         continue;
       firing_flags[index] = 1;
@@ -255,9 +263,9 @@ class StatementTriggerOperator final : public Operator {
 
 OperatorPtr create_trigger_operator(const PlanNode& node, OperatorPtr input,
                                     ExecutionContext& context) {
-  if (const auto& trigger = std::get<TriggerNode>(node.operation);
-      trigger.stage == TriggerNode::Stage::kRows)
-    return std::make_unique<RowTriggerOperator>(*trigger.triggers, std::move(input), context);
+  const auto& trigger = std::get<TriggerNode>(node.operation);
+  if (trigger.stage == TriggerNode::Stage::kRows)
+    return std::make_unique<RowTriggerOperator>(trigger, std::move(input), context);
   return std::make_unique<StatementTriggerOperator>(node, std::move(input), context);
 }
 
@@ -286,7 +294,9 @@ Task<bool> fire_row_triggers(const TriggerSet& triggers, TriggerType event, std:
       kRowTrigger | (relation.kind == RelationKind::kView ? kInsteadTrigger : kBeforeTrigger);
   for (size_t index = 0; index < functions.size(); ++index) {
     const BoundTrigger& trigger = triggers.triggers[index];
-    if (!functions[index] || !trigger.matches_type(kind, event)) continue;
+    if (!functions[index] || !trigger.matches_type(kind, event) ||
+        !is_trigger_applicable(relation, *trigger.descriptor, event, row))
+      continue;
     if (trigger.condition && !co_await test_trigger_condition(*trigger.condition, row, context))
       continue;
     if (!co_await call_trigger(*functions[index], event, row, context)) co_return false;

@@ -64,15 +64,19 @@ class InsertOperator final : public Operator {
       }
       try {
         const auto step = [&] {
-          check_row_constraints(relation_, node_.check_constraints, row_, context_);
+          // The row security checks of an upsert are for the updated row.
+          std::span checks(node_.check_constraints);
+          if (node_.on_conflict) checks = checks.first(relation_.check_constraints.size());
+          check_row_constraints(relation_, checks, row_, context_);
         };
         co_await ComputationStep(context_, step);
         if (has_given_key) {
           key_ = sent_ordinal.get_string();
-        } else if (relation_.primary_key.empty()) {
+        } else if (relation_.primary_key.empty() && !relation_.partitioning) {
           key_ = access.generate_row_key(shard_id_);
         } else {
           encode_primary_key(relation_, row_, key_);
+          if (relation_.primary_key.empty()) key_ += access.generate_row_key(shard_id_);
         }
         check_row_size(count_key_bytes(key_, !relation_.primary_key.empty()) + stored_row.size(),
                        node_.is_restore);
@@ -85,7 +89,8 @@ class InsertOperator final : public Operator {
           encode_inserted_references(relation_, row_, is_relocated, get_row_position(ordinal_),
                                      context_.encoded_reference_changes);
           if (index_writer_.has_indexes())
-            co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
+            co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_,
+                                                  /*is_new_row=*/true);
         }
       } catch (SqlError& error) {
         error.row_ordinal = ordinal_;
@@ -151,7 +156,7 @@ class InsertOperator final : public Operator {
       encode_inserted_references(relation_, row_, /*is_relocated=*/false,
                                  get_row_position(ordinal_), context_.encoded_reference_changes);
       if (index_writer_.has_indexes())
-        co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_);
+        co_await index_writer_.insert_entries(shard_id_, key_, row_, ordinal_, /*is_new_row=*/true);
       if (reports_key_changes_)
         co_await index_writer_.report_key_changes(shard_id_, row_, /*is_update=*/false, ordinal_);
       co_return true;
@@ -183,6 +188,12 @@ class InsertOperator final : public Operator {
       updater.compute_row(row);
     };
     co_await ComputationStep(context_, update_step);
+    if (relation_.partitioning && relation_.partitioning.route_row(row).storage_number !=
+                                      decode_storage_number(conflict->key)) {
+      throw SqlError(SqlState::kFeatureNotSupported, "invalid ON UPDATE specification")
+          .with_detail(
+              "The result tuple would appear in a different partition than the original tuple.");
+    }
     if (!updater.update_row(shard_id_, conflict->key, row))
       co_await updater.change_key(shard_id_, conflict->key, row);
     if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id_, row);

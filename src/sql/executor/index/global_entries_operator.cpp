@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/executor/dml/row_errors.h"
+#include "sql/executor/index/exclusion_entries.h"
 #include "sql/executor/index/index_entries.h"
 #include "sql/executor/operator.h"
 #include "types/key_codec.h"
@@ -53,7 +54,23 @@ class GlobalEntriesOperator final : public Operator {
     row[1] = Value::from_integer(row_shard);
   }
 
+  // For a kVerify `operation` that has failed.
+  void report_violation(const GlobalEntryOperation& operation, RowBatch& batch) const {
+    if (operation.ordinal < 0) throw make_violation_error(operation);
+    append_result(operation.ordinal, operation.entry_shard, batch);
+  }
+
   Task<> look_up_key(const GlobalEntryOperation& operation, RowBatch& batch) {
+    if (node_.index.descriptor.is_exclusion && operation.kind == Kind::kLookUp) {
+      if (co_await has_conflicting_entry(access_, node_.index.descriptor, operation))
+        append_result(operation.ordinal, operation.entry_shard, batch);
+      co_return;
+    }
+    if (node_.index.descriptor.find_overlap_key()) {
+      if (co_await has_overlapping_entries(access_, node_.index.descriptor, operation))
+        report_violation(operation, batch);
+      co_return;
+    }
     const bool is_unique = node_.index.descriptor.has_unique_entries();
     const auto cursor = access_.open_cursor(
         operation.entry_shard, index_id_,
@@ -65,8 +82,7 @@ class GlobalEntriesOperator final : public Operator {
       if (operation.kind == Kind::kVerify) {
         entry_count += entries_.get_row_count();
         if (entry_count <= 1) continue;
-        if (operation.ordinal < 0) throw make_violation_error(operation);
-        co_return append_result(operation.ordinal, operation.entry_shard, batch);
+        co_return report_violation(operation, batch);
       }
       for (size_t index = 0; index < entries_.get_row_count(); ++index) {
         row_shards.insert(decode_row_shard(entries_.get_value(index)));

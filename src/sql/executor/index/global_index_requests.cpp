@@ -267,9 +267,9 @@ Task<std::vector<GlobalEntryMatch>> run_global_operations(
 }
 
 // Of two transactions with equal values, the second to lock them counts the entries of the first.
-Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
-                          FormatContext format_context, ShardDispatcher& dispatcher,
-                          std::vector<GlobalEntryOperation>* duplicates) {
+Task<> check_locked_keys(GlobalEntriesNode node, std::string_view operations,
+                         FormatContext format_context, ShardDispatcher& dispatcher,
+                         std::vector<GlobalEntryOperation>* conflicts) {
   const RelationId index_id = node.index.descriptor.id;
   StatementPlan plan;
   plan.root = make_plan_node(ValuesNode{});
@@ -291,24 +291,24 @@ Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
       GlobalEntryOperation operation = GlobalEntryOperation::decode_operation(operations);
       // The table can have been rewritten since, and can then be on other shards.
       if (operation.index_id != index_id) continue;
-      operation.kind = Kind::kLockValues;
       shard_ids.insert(operation.entry_shard);
       chunk.push_back(std::move(operation));
     }
-    co_await run_global_operations(chunk, context);
+    std::vector<GlobalEntryOperation> locks = chunk;
+    for (GlobalEntryOperation& lock : locks) lock.kind = Kind::kLockValues;
+    co_await run_global_operations(std::move(locks), context);
     const std::vector<ShardId> sorted_shard_ids(shard_ids.begin(), shard_ids.end());
     co_await dispatcher.acquire_snapshot({&node.relation->id, 1}, sorted_shard_ids);
-    for (GlobalEntryOperation& operation : chunk) operation.kind = Kind::kVerify;
-    if (duplicates == nullptr) {
+    if (conflicts == nullptr) {
       co_await run_global_operations(std::move(chunk), context);
       continue;
     }
-    for (size_t index = 0; index < chunk.size(); ++index)
-      chunk[index].ordinal = static_cast<int64_t>(index);
-    for (const GlobalEntryMatch& match : co_await run_global_operations(chunk, context)) {
-      duplicates->push_back(std::move(chunk.at(match.ordinal)));
-      duplicates->back().ordinal = -1;
-    }
+    std::vector<GlobalEntryOperation> numbered = chunk;
+    for (size_t index = 0; index < numbered.size(); ++index)
+      numbered[index].ordinal = static_cast<int64_t>(index);
+    for (const GlobalEntryMatch& match :
+         co_await run_global_operations(std::move(numbered), context))
+      conflicts->push_back(std::move(chunk.at(match.ordinal)));
   }
 }
 

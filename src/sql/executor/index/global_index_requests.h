@@ -29,12 +29,12 @@ std::unique_ptr<ShardStream> collect_global_entry_changes(std::unique_ptr<ShardS
 // Writes ExecutionContext::global_entry_changes. Throws 23505.
 Task<> write_global_entries(ExecutionContext& context);
 
-// Runs the encoded kVerify `operations` of the deferrable index of `node`, as a READ COMMITTED
-// statement of its own. Their values stay locked. Throws 23505 if `duplicates` is null, and
-// otherwise appends the failing operations to it.
-Task<> verify_unique_keys(GlobalEntriesNode node, std::string_view operations,
-                          FormatContext format_context, ShardDispatcher& dispatcher,
-                          std::vector<GlobalEntryOperation>* duplicates);
+// Locks the values of the encoded kVerify or kLookUp `operations` of the index of `node`, and runs
+// them as a statement of its own. Appends those that find a conflict to `conflicts`, or throws
+// 23505 or 23P01 if that is null.
+Task<> check_locked_keys(GlobalEntriesNode node, std::string_view operations,
+                         FormatContext format_context, ShardDispatcher& dispatcher,
+                         std::vector<GlobalEntryOperation>* conflicts);
 
 // A result of a lookup or a probe.
 struct GlobalEntryMatch {

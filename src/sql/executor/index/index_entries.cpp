@@ -4,6 +4,7 @@
 
 #include "catalog/table_indexes.h"
 #include "sql/executor/dml/constraints.h"
+#include "sql/executor/index/exclusion_entries.h"
 #include "types/distribution.h"
 #include "types/key_codec.h"
 #include "types/row_codec.h"
@@ -22,7 +23,15 @@ BoundIndex::BoundIndex(const RelationDescriptor& table, uint32_t index_position,
       descriptor(is_primary_key() ? make_primary_key_index(table) : table.indexes.at(position)),
       is_global(is_global_index(table, descriptor)),
       keys(std::move(key_values)),
-      predicate(std::move(condition)) {}
+      predicate(std::move(condition)) {
+  if (table.is_covered(descriptor.partition_oid)) return;
+  storage_numbers.emplace();
+  for (const PartitionScope scope : {PartitionScope::kSubtree, PartitionScope::kRetired}) {
+    std::ranges::copy(table.partitioning.list_storage_numbers(descriptor.partition_oid, scope),
+                      std::back_inserter(*storage_numbers));
+  }
+  std::ranges::sort(*storage_numbers);
+}
 
 void append_index_value(const Value& value, const IndexKey& key, std::string& output) {
   if (value.is_null()) {
@@ -36,23 +45,30 @@ void append_index_value(const Value& value, const IndexKey& key, std::string& ou
 void IndexEntry::assign_row(const BoundIndex& index, std::span<const Value> row,
                             std::string_view row_key, EvaluationContext& context) {
   key_.clear();
-  if (!evaluate_condition(index.predicate, row, context)) return;
+  if (!index.covers_row(row_key) || !evaluate_condition(index.predicate, row, context)) return;
   values_.resize(index.keys.size());
   evaluate_expressions(index.keys, row, context, values_);
   key_ += kLocalEntryTag;
   is_constrained_ = index.descriptor.is_unique;
   for (size_t position = 0; position < values_.size(); ++position) {
+    if (index.descriptor.keys[position].tests_overlap) continue;
     append_index_value(values_[position], index.descriptor.keys[position], key_);
     is_constrained_ &= !values_[position].is_null() || index.descriptor.has_equal_nulls;
   }
   values_end_ = key_.size();
-  if (!is_constrained_ || index.descriptor.is_deferrable()) key_ += row_key;
+  if (index.descriptor.is_exclusion) {
+    const std::optional<size_t> position = index.descriptor.find_overlap_key();
+    if (!is_constrained_ || (position && !append_range_key(values_[*position], key_)))
+      return key_.clear();
+  }
+  row_key_start_ = key_.size();
+  if (!is_constrained_ || index.descriptor.is_verified_later()) key_ += row_key;
 }
 
 std::string IndexEntry::make_global_key(ShardId row_shard) const {
   std::string key = key_;
   key[0] = kGlobalEntryTag;
-  if (!is_unique()) key.insert(values_end_, encode_row_shard(row_shard));
+  if (!is_unique()) key.insert(row_key_start_, encode_row_shard(row_shard));
   return key;
 }
 

@@ -51,6 +51,8 @@ class IndexEntry {
  private:
   std::string key_;
   size_t values_end_ = 0;
+  // The range of an exclusion constraint is between these two.
+  size_t row_key_start_ = 0;
   bool is_constrained_ = false;
   Row values_;
 };

@@ -6,6 +6,8 @@
 
 #include "sql/executor/computation_step.h"
 #include "sql/executor/index/index_writer.h"
+#include "sql/executor/index/inverted_tasks.h"
+#include "sql/executor/index/replay_operator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/restrictions.h"
 
@@ -271,6 +273,9 @@ class CheckOperator final : public Operator {
 
 OperatorPtr create_index_task_operator(const IndexTaskNode& node, const ScanNode& scan,
                                        OperatorPtr input, ExecutionContext& context) {
+  if (node.is_replay()) return create_replay_operator(node, *scan.relation, context);
+  if (node.indexes.size() == 1 && node.indexes[0].descriptor.is_inverted)
+    return create_inverted_task_operator(node, scan, std::move(input), context);
   if (node.kind == TaskKind::kBuild) {
     return std::make_unique<BuildOperator>(node, scan, std::move(input), context);
   }

@@ -5,18 +5,41 @@
 
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/constraints.h"
+#include "sql/executor/index/posting_lists.h"
 #include "sql/executor/restrictions.h"
 
 namespace tessera {
+namespace {
+
+// Assigns an empty `result` if `index` is delete-only and its expressions reject the row: its build
+// can have failed for that very row, which then has no entry.
+template <typename Result, typename Function>
+void compute_entries(const BoundIndex& index, Result& result, const Function& compute_result) {
+  try {
+    compute_result();
+  } catch (const SqlError& error) {
+    const std::string code = format_sqlstate(error.sqlstate);
+    if (!index.descriptor.is_delete_only() || !(code.starts_with("22") || code.starts_with("23")))
+      throw;
+    result = {};
+  }
+}
+
+}  // namespace
 
 using Kind = GlobalEntryOperation::Kind;
 
 Task<> IndexWriter::insert_entries(ShardId shard_id, std::string_view key,
-                                   std::span<const Value> row, int64_t ordinal) {
+                                   std::span<const Value> row, int64_t ordinal, bool is_new_row) {
   for (const BoundIndex& index : indexes_) {
+    if (index.descriptor.is_delete_only() || !index.covers_row(key)) continue;
+    if (index.descriptor.is_inverted) {
+      co_await replace_tokens(index, shard_id, {}, key, row);
+      continue;
+    }
     const auto step = [&] { new_entry_.assign_row(index, row, key, context_); };
     co_await ComputationStep(context_, step, index.predicate || has_operations(index.keys));
-    if (new_entry_.is_present() && co_await insert_local_entry(index, shard_id, key)) {
+    if (new_entry_.is_present() && co_await insert_local_entry(index, shard_id, key, is_new_row)) {
       add_global_change(Kind::kInsert, index, shard_id, new_entry_, ordinal);
     }
   }
@@ -25,7 +48,17 @@ Task<> IndexWriter::insert_entries(ShardId shard_id, std::string_view key,
 void IndexWriter::record_old_row(std::string_view key, std::span<const Value> row) {
   old_key_ = key;
   for (size_t position = 0; position < indexes_.size(); ++position) {
-    old_entries_[position].assign_row(indexes_[position], row, key, context_);
+    const BoundIndex& index = indexes_[position];
+    if (index.descriptor.is_inverted) {
+      old_tokens_.resize(indexes_.size());
+      std::vector<std::string>& tokens = old_tokens_[position];
+      tokens.clear();
+      if (index.covers_row(key))
+        compute_entries(index, tokens, [&] { list_row_tokens(index, row, context_, tokens); });
+    } else {
+      IndexEntry& entry = old_entries_[position];
+      compute_entries(index, entry, [&] { entry.assign_row(index, row, key, context_); });
+    }
   }
 }
 
@@ -35,15 +68,18 @@ Task<> IndexWriter::update_entries(ShardId shard_id, std::span<const Value> row)
       get_row_shard(table_, row, context_.shard_count) != shard_id) {
     co_return co_await delete_entries(shard_id);
   }
-  if (table_.primary_key.empty()) {
-    new_key_ = old_key_;
-  } else {
-    encode_primary_key(table_, row, new_key_);
-  }
+  encode_updated_key(table_, row, old_key_, new_key_);
   for (size_t position = 0; position < indexes_.size(); ++position) {
     const BoundIndex& index = indexes_[position];
+    if (index.descriptor.is_inverted) {
+      co_await replace_tokens(index, shard_id, old_tokens_[position], new_key_, row);
+      continue;
+    }
     const IndexEntry& old_entry = old_entries_[position];
-    const auto step = [&] { new_entry_.assign_row(index, row, new_key_, context_); };
+    const auto step = [&] {
+      compute_entries(index, new_entry_,
+                      [&] { new_entry_.assign_row(index, row, new_key_, context_); });
+    };
     co_await ComputationStep(context_, step, index.predicate || has_operations(index.keys));
     const bool has_same_key = new_entry_.get_local_key() == old_entry.get_local_key();
     if (has_same_key && new_key_ == old_key_) continue;
@@ -59,10 +95,36 @@ Task<> IndexWriter::update_entries(ShardId shard_id, std::span<const Value> row)
 
 Task<> IndexWriter::delete_entries(ShardId shard_id) {
   for (size_t position = 0; position < indexes_.size(); ++position) {
+    if (indexes_[position].descriptor.is_inverted)
+      co_await replace_tokens(indexes_[position], shard_id, old_tokens_[position], old_key_, {});
     const IndexEntry& entry = old_entries_[position];
     if (entry.is_present() && co_await delete_local_entry(indexes_[position], shard_id, entry)) {
       add_global_change(Kind::kDelete, indexes_[position], shard_id, entry);
     }
+  }
+}
+
+Task<> IndexWriter::replace_tokens(const BoundIndex& index, ShardId shard_id,
+                                   std::span<const std::string> old_tokens, std::string_view key,
+                                   std::span<const Value> row) {
+  std::vector<std::string> tokens;
+  if (!row.empty() && !index.descriptor.is_delete_only() && index.covers_row(key))
+    co_await ComputationStep(context_, [&] { list_row_tokens(index, row, context_, tokens); });
+  ShardAccess& access = *context_.access;
+  const bool has_same_key = key == old_key_;
+  for (const std::string& token : old_tokens) {
+    if (has_same_key && std::ranges::binary_search(tokens, token)) continue;
+    co_await access.overwrite_row(shard_id, index.descriptor.id,
+                                  make_single_entry_key(token, old_key_), std::nullopt);
+    if (old_tokens.size() > kBatchRowCount) co_await context_.yield_if_needed();
+  }
+  std::string posting;
+  append_posting(key, posting);
+  for (const std::string& token : tokens) {
+    if (has_same_key && std::ranges::binary_search(old_tokens, token)) continue;
+    co_await access.overwrite_row(shard_id, index.descriptor.id, make_single_entry_key(token, key),
+                                  posting);
+    if (tokens.size() > kBatchRowCount) co_await context_.yield_if_needed();
   }
 }
 
@@ -100,7 +162,7 @@ Task<> IndexWriter::report_key_changes(ShardId shard_id, std::span<const Value> 
     const IndexDescriptor& descriptor = index.descriptor;
     if (index.is_primary_key() || !descriptor.has_unique_entries() || descriptor.is_delete_only())
       continue;
-    const auto step = [&] { new_entry_.assign_row(index, row, /*row_key=*/"-", context_); };
+    const auto step = [&] { new_entry_.assign_row(index, row, new_key_ + "-", context_); };
     co_await ComputationStep(context_, step, index.predicate || has_operations(index.keys));
     if (const IndexEntry& old_entry = old_entries_[position]; is_update && old_entry.is_unique()) {
       if (old_entry.get_local_key() == new_entry_.get_local_key()) continue;
@@ -142,7 +204,7 @@ Task<bool> IndexWriter::delete_local_entry(const BoundIndex& index, ShardId shar
 }
 
 Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shard_id,
-                                           std::string_view key) {
+                                           std::string_view key, bool is_new_row) {
   if (index.descriptor.is_delete_only()) co_return false;
   if (index.is_primary_key()) co_return true;
   if (new_entry_.is_constrained()) require_current_entries(index.descriptor);
@@ -154,7 +216,8 @@ Task<bool> IndexWriter::insert_local_entry(const BoundIndex& index, ShardId shar
       make_value_operation(Kind::kVerify, index, shard_id, new_entry_)
           .encode_operation(context_.global_entry_changes);
     }
-    co_await access.overwrite_row(shard_id, index_id, entry_key, std::string(key));
+    co_await (is_new_row ? access.insert_absent_row(shard_id, index_id, entry_key, std::string(key))
+                         : access.overwrite_row(shard_id, index_id, entry_key, std::string(key)));
     co_return true;
   }
   if (co_await access.insert_row(shard_id, index_id, entry_key, std::string(key))) co_return true;

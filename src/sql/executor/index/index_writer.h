@@ -20,9 +20,10 @@ class IndexWriter {
 
   [[nodiscard]] bool has_indexes() const { return !indexes_.empty(); }
 
-  // `ordinal` is the row's index in the statement's input, or -1. Throws 23505.
+  // `ordinal` is the row's index in the statement's input, or -1. `is_new_row`: the statement has
+  // inserted it. Throws 23505.
   Task<> insert_entries(ShardId shard_id, std::string_view key, std::span<const Value> row,
-                        int64_t ordinal = -1);
+                        int64_t ordinal = -1, bool is_new_row = false);
   // Precedes update_entries or delete_entries for the same row.
   void record_old_row(std::string_view key, std::span<const Value> row);
   // `row` has the new values, which can give it another key or shard. Throws 23505.
@@ -37,7 +38,13 @@ class IndexWriter {
  private:
   // Both return false if they change nothing, which happens only while the index is being built.
   Task<bool> delete_local_entry(const BoundIndex& index, ShardId shard_id, const IndexEntry& entry);
-  Task<bool> insert_local_entry(const BoundIndex& index, ShardId shard_id, std::string_view key);
+  Task<bool> insert_local_entry(const BoundIndex& index, ShardId shard_id, std::string_view key,
+                                bool is_new_row = false);
+  // Writes the difference between the `old_tokens` of the old row, and the tokens of `row`, which
+  // is empty for a deletion.
+  Task<> replace_tokens(const BoundIndex& index, ShardId shard_id,
+                        std::span<const std::string> old_tokens, std::string_view key,
+                        std::span<const Value> row);
   // Returns an operation on all entries that have the values of `entry`.
   [[nodiscard]] GlobalEntryOperation make_value_operation(GlobalEntryOperation::Kind kind,
                                                           const BoundIndex& index, ShardId shard_id,
@@ -50,6 +57,8 @@ class IndexWriter {
   ExecutionContext& context_;
   // Parallel to `indexes_`.
   std::vector<IndexEntry> old_entries_;
+  // Parallel to `indexes_` if one of them is inverted.
+  std::vector<std::vector<std::string>> old_tokens_;
   std::string old_key_;
   IndexEntry new_entry_;
   std::string new_key_;

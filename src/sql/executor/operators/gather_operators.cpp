@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "sql/executor/computation_step.h"
+#include "sql/executor/lock_attempts.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/operators/batch_sizer.h"
 #include "sql/executor/operators/buffered_input.h"
@@ -44,13 +45,15 @@ class GatherOperator final : public Operator {
     if (shard_ids.size() > 1 && !context_.plan->has_several_cursors) {
       co_await acquire_statement_snapshot(shard_ids, context_);
     }
-    std::vector<ShardInput> shards(shard_ids.size());
-    for (size_t index = 0; index < shards.size(); ++index) {
-      shards[index].shard_id = shard_ids[index];
-    }
+    const bool has_all_shards = shard_ids.size() == context_.shard_count && shard_ids.size() > 1;
+    std::vector<ShardInput> shards;
     const std::optional<Fragment>& probe = std::get<GatherNode>(node_.operation).shard_probe;
-    if (probe && shards.size() == context_.shard_count && shards.size() >= kMinProbedShardCount) {
-      shards = co_await probe_shards(*probe, std::move(shards));
+    if (probe && has_all_shards && shard_ids.size() >= kMinProbedShardCount)
+      shards = co_await probe_shards(*probe);
+    if (shards.empty() && (fragment.takes_locks || !has_all_shards)) {
+      shards.resize(shard_ids.size());
+      for (size_t index = 0; index < shards.size(); ++index)
+        shards[index].shard_id = shard_ids[index];
     }
     if (shards.size() > 1 && context_.dispatcher->requires_lock_order())
       co_await lock_scanned_rows_in_order(node_, shards, context_);
@@ -92,13 +95,12 @@ class GatherOperator final : public Operator {
   // With fewer, the round trip costs more than the needless participants.
   static constexpr size_t kMinProbedShardCount = 32;
 
-  // Returns at least one shard, which takes the table's lock.
-  Task<std::vector<ShardInput>> probe_shards(const Fragment& probe,
-                                             std::vector<ShardInput> shards) {
+  // Returns at least one shard, which takes the table's lock, or none if the probe has failed.
+  Task<std::vector<ShardInput>> probe_shards(const Fragment& probe) {
     // The probe has no effect, so the next request can still commit by itself.
     const bool allows_whole_statement = context_.allows_whole_statement;
     const std::unique_ptr<ShardStream> stream =
-        send_fragment(node_, probe, shards, /*is_last_request=*/false, context_);
+        send_fragment(node_, probe, /*shards=*/{}, /*is_last_request=*/false, context_);
     RowBatch rows;
     rows.reset_rows(1);
     try {
@@ -111,7 +113,7 @@ class GatherOperator final : public Operator {
           error.cause != ErrorCause::kSpeculativeLock)
         throw;
       // A commit is in doubt. Only the locking request has the wait policy and lock_timeout.
-      co_return shards;
+      co_return std::vector<ShardInput>();
     }
     context_.allows_whole_statement = allows_whole_statement;
     std::vector<ShardInput> selected(std::max<size_t>(rows.get_row_count(), 1));
@@ -148,51 +150,93 @@ class RoutedLockOperator final : public RowLockingOperator {
         context_(context) {}
 
   Task<bool> lock_next_rows(RowBatch& batch, size_t max_row_count) override {
-    if (next_index_ == input_rows_.get_row_count()) {
-      next_index_ = 0;
-      has_more_input_ = co_await input_->read_batch(input_rows_, max_row_count);
-    }
     batch.reset_rows(count_output_columns(node_));
-    if (next_index_ < input_rows_.get_row_count()) {
-      const size_t first_index = next_index_;
-      std::vector<ShardInput> shards = take_keys(max_row_count);
-      const bool has_several_shards = shards.size() > 1;
-      const std::unique_ptr<ShardStream> stream = send_fragment(
-          node_, lock_.fragment, std::move(shards), /*is_last_request=*/false, context_);
-      try {
-        while (co_await stream->read_batch(decoder_.get_buffer())) {
-          decoder_.start_batch(context_);
-          decoder_.decode_rows(batch, max_row_count);
-        }
-      } catch (const SqlError& error) {
-        if (!try_defer_error(error)) throw;
-      }
-      if (has_several_shards) restore_input_order(first_index, batch);
+    // Other statements and function calls can precede a later request of the parent, and the locks
+    // that the probes have found can be released by then. An earlier wait of the statement or of a
+    // function can have been for the commit of such a holder.
+    LockAttempts* attempts =
+        lock_.probe_column && !std::exchange(has_started_, true) && !context_.can_have_waited
+            ? context_.dispatcher->find_lock_attempts()
+            : nullptr;
+    if (attempts == nullptr) {
+      if (!has_input_row()) co_await read_input(max_row_count);
+      co_await lock_input_rows(batch, max_row_count, /*consumer=*/nullptr);
+      co_return has_more_input_ || has_input_row();
     }
-    co_return has_more_input_ || next_index_ < input_rows_.get_row_count();
+    LockAttempts::Consumer consumer(*attempts, lock_.relation->id);
+    const size_t page_row_count = max_row_count + consumer.estimate_skipped_rows();
+    size_t input_row_count = 0;
+    while (batch.get_row_count() < max_row_count && (has_more_input_ || has_input_row())) {
+      if (!has_input_row()) co_await read_input(std::min(page_row_count, kBatchRowCount));
+      const size_t first_index = next_index_;
+      co_await lock_input_rows(batch, max_row_count, &consumer);
+      consumer.finish_attempts();
+      input_row_count += next_index_ - first_index;
+    }
+    consumer.record_skipped_rows(input_row_count - batch.get_row_count());
+    co_await consumer.wait_for_other_attempts();
+    co_return has_more_input_ || has_input_row();
   }
 
  private:
+  [[nodiscard]] bool has_input_row() const { return next_index_ < input_rows_.get_row_count(); }
+
+  Task<> read_input(size_t max_row_count) {
+    next_index_ = 0;
+    has_more_input_ = co_await input_->read_batch(input_rows_, max_row_count);
+  }
+
+  // Sends at most one request, and extends `batch` up to `max_row_count`.
+  Task<> lock_input_rows(RowBatch& batch, size_t max_row_count, LockAttempts::Consumer* consumer) {
+    const size_t first_index = next_index_;
+    std::vector<ShardInput> shards = take_keys(max_row_count - batch.get_row_count(), consumer);
+    if (shards.empty()) co_return;
+    const bool has_several_shards = shards.size() > 1;
+    const std::unique_ptr<ShardStream> stream = send_fragment(
+        node_, lock_.fragment, std::move(shards), /*is_last_request=*/false, context_);
+    const size_t old_row_count = batch.get_row_count();
+    try {
+      while (co_await stream->read_batch(decoder_.get_buffer())) {
+        decoder_.start_batch(context_);
+        decoder_.decode_rows(batch, max_row_count);
+      }
+    } catch (const SqlError& error) {
+      if (!try_defer_error(error)) throw;
+    }
+    if (has_several_shards) restore_input_order(first_index, old_row_count, batch);
+  }
+
   [[nodiscard]] ShardId get_input_shard(size_t index) const {
     return static_cast<ShardId>(input_rows_.get_row(index)[lock_.shard_column].get_integer());
   }
 
-  std::vector<ShardInput> take_keys(size_t max_row_count) {
+  // Returns false if the next input row has had another transaction's lock during the statement.
+  bool try_start_attempt(LockAttempts::Consumer& consumer) const {
+    const std::span<const Value> row = input_rows_.get_row(next_index_);
+    const RowProbe probe = row[lock_.probe_column.value_or(0)].get_integer();
+    if (probe == kUnknownRowProbe) return true;
+    return probe != kChangedRowProbe && probe != kLockedRowProbe &&
+           consumer.try_start_attempt({lock_.relation->id, get_input_shard(next_index_),
+                                       std::string(row[lock_.key_column].get_string()), probe,
+                                       lock_.policy.mode});
+  }
+
+  std::vector<ShardInput> take_keys(size_t max_key_count, LockAttempts::Consumer* consumer) {
     const bool can_wait = lock_.policy.wait_policy != LockWaitPolicy::kSkipLocked;
-    const size_t end_index = std::min(input_rows_.get_row_count(), next_index_ + max_row_count);
-    const ShardId first_shard_id = get_input_shard(next_index_);
     absl::btree_map<ShardId, std::string> data_by_shard;
-    for (; next_index_ < end_index; ++next_index_) {
+    for (size_t key_count = 0; has_input_row() && key_count < max_key_count; ++next_index_) {
       const ShardId shard_id = get_input_shard(next_index_);
-      if (can_wait && shard_id != first_shard_id) break;
+      if (can_wait && key_count > 0 && !data_by_shard.contains(shard_id)) break;
+      if (consumer != nullptr && !try_start_attempt(*consumer)) continue;
       encode_value(input_rows_.get_row(next_index_)[lock_.key_column], data_by_shard[shard_id]);
+      ++key_count;
     }
     return list_shard_inputs(std::move(data_by_shard));
   }
 
-  // `batch` has the results for the input rows from `first_index` on. A row whose key has been
-  // updated concurrently comes last.
-  void restore_input_order(size_t first_index, RowBatch& batch) const {
+  // After `old_row_count` rows, `batch` has the results for the input rows from `first_index` on. A
+  // row whose key has been updated concurrently comes last.
+  void restore_input_order(size_t first_index, size_t old_row_count, RowBatch& batch) const {
     absl::flat_hash_map<std::pair<ShardId, std::string_view>, size_t> input_indexes;
     for (size_t index = first_index; index < next_index_; ++index) {
       const std::string_view key = input_rows_.get_row(index)[lock_.key_column].get_string();
@@ -205,7 +249,7 @@ class RoutedLockOperator final : public RowLockingOperator {
       const auto entry = input_indexes.find({get_scanned_shard(row), get_scanned_key(row)});
       order.emplace_back(entry == input_indexes.end() ? next_index_ : entry->second, index);
     }
-    std::ranges::sort(order);
+    std::ranges::sort(std::span(order).subspan(old_row_count));
     RowBatch rows = std::exchange(batch, {});
     batch.reset_rows(rows.get_column_count());
     for (const auto& [input_index, index] : order) {
@@ -220,6 +264,7 @@ class RoutedLockOperator final : public RowLockingOperator {
   RowBatch input_rows_;
   size_t next_index_ = 0;
   bool has_more_input_ = true;
+  bool has_started_ = false;
   ResultDecoder decoder_;
 };
 

@@ -80,7 +80,9 @@ class PagedReadOperator final : public Operator {
   // Returns false if an earlier page has output `row`.
   bool record_row(std::span<const Value> row) {
     key_.clear();
-    for (const Value& value : row) encode_value(value, key_);
+    for (uint32_t index = 0; index < row.size(); ++index) {
+      if (index != read_.volatile_column) encode_value(row[index], key_);
+    }
     auto entry = row_counts_.find(key_);
     if (entry == row_counts_.end()) {
       if (!page_size_) return true;

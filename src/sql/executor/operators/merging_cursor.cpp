@@ -13,8 +13,8 @@
 namespace tessera {
 namespace {
 
-// Merges keys, and reads the row of an index entry only when it is due. A shard is opened once the
-// merge reaches a key from which on the shard can have rows.
+// Merges the keys that searches list with the cursors of the unlisted shards, and reads the row of
+// a key only when it is due. A shard that one search leaves unlisted keeps its cursor to the end.
 class MergingCursor final : public RowCursor {
  public:
   MergingCursor(const ScanNode& scan, ScanCursors& cursors, std::vector<ShardId>& row_shard_ids,
@@ -25,6 +25,7 @@ class MergingCursor final : public RowCursor {
         context_(context),
         access_(*context.access),
         is_opened_(access_.get_shards().size()),
+        listed_keys_(cursors.create_listed_keys()),
         buffer_charge_(context) {}
 
   Task<bool> read_rows(size_t max_row_count, RowBuffer& rows) override {
@@ -32,8 +33,13 @@ class MergingCursor final : public RowCursor {
     row_shard_ids_.clear();
     while (has_more_rows() && rows.get_row_count() < max_row_count &&
            rows.get_byte_count() < kBatchByteCount) {
-      if (!is_first_key_known()) {
-        co_await open_next_shards(max_row_count - rows.get_row_count());
+      const size_t missing_count = max_row_count - rows.get_row_count();
+      if (const size_t key_count = count_due_keys(missing_count); key_count > 0) {
+        co_await listed_keys_->read_rows(key_count, rows, row_shard_ids_);
+        continue;
+      }
+      if (heap_.empty() || (stop_key_ && !precedes_stop_key(heap_.front()->get_key()))) {
+        co_await search_next_keys(missing_count);
         continue;
       }
       std::ranges::pop_heap(heap_, HeapOrder{scan_.is_backward});
@@ -43,7 +49,8 @@ class MergingCursor final : public RowCursor {
       if (source->rows.get_row_count() > 0) {
         rows.append_row(source->rows.get_key(index), source->rows.get_value(index));
       } else {
-        co_await fetch_row(source->shard_id, source->entries.get_value(index), rows);
+        co_await read_key(access_, source->shard_id, scan_.relation->id,
+                          source->entries.get_value(index), rows);
       }
       row_shard_ids_.resize(rows.get_row_count(), source->shard_id);
       if (!source->has_entry()) co_await read_entries(*source);
@@ -57,10 +64,14 @@ class MergingCursor final : public RowCursor {
   static constexpr size_t kMaxBufferSize = size_t{8} << 10;
   static constexpr size_t kFirstEntryCount = 2;
   static constexpr size_t kMinFilteredRowCount = 4;
+  static constexpr size_t kMaxSearchedKeyCount = 256;
+
+  using Position = std::pair<std::string_view, ShardId>;
 
   struct Source {
     [[nodiscard]] bool has_entry() const { return next_index < entries.get_row_count(); }
     [[nodiscard]] std::string_view get_key() const { return entries.get_key(next_index); }
+    [[nodiscard]] Position get_position() const { return {get_key(), shard_id}; }
     [[nodiscard]] size_t get_byte_count() const {
       return entries.get_byte_count() + rows.get_byte_count();
     }
@@ -83,18 +94,33 @@ class MergingCursor final : public RowCursor {
   struct HeapOrder {
     bool operator()(const std::unique_ptr<Source>& left,
                     const std::unique_ptr<Source>& right) const {
-      const int order = left->get_key().compare(right->get_key());
-      return order == 0 ? left->shard_id > right->shard_id : (order < 0) == is_backward;
+      return precedes(right->get_position(), left->get_position());
+    }
+    [[nodiscard]] bool precedes(const Position& left, const Position& right) const {
+      return is_backward ? left > right : left < right;
     }
     bool is_backward;
   };
 
-  [[nodiscard]] bool has_more_rows() const { return !heap_.empty() || stop_key_; }
+  [[nodiscard]] bool has_more_rows() const {
+    return !heap_.empty() || stop_key_ || listed_keys_->get_key_count() > 0;
+  }
 
-  [[nodiscard]] bool is_first_key_known() const {
-    if (heap_.empty()) return false;
-    const std::string_view key = heap_.front()->get_key();
-    return !stop_key_ || (scan_.is_backward ? key > *stop_key_ : key < *stop_key_);
+  [[nodiscard]] bool precedes_stop_key(std::string_view key) const {
+    return scan_.is_backward ? key > stop_key_ : key < stop_key_;
+  }
+
+  // Counts the listed keys that precede those of all cursors, up to `max_key_count`.
+  [[nodiscard]] size_t count_due_keys(size_t max_key_count) const {
+    max_key_count = std::min(max_key_count, listed_keys_->get_key_count());
+    if (heap_.empty()) return max_key_count;
+    size_t count = 0;
+    while (count < max_key_count &&
+           HeapOrder{scan_.is_backward}.precedes(
+               {listed_keys_->get_key(count), listed_keys_->get_shard_id(count)},
+               heap_.front()->get_position()))
+      ++count;
+    return count;
   }
 
   void push_source(std::unique_ptr<Source> source) {
@@ -103,11 +129,21 @@ class MergingCursor final : public RowCursor {
     std::ranges::push_heap(heap_, HeapOrder{scan_.is_backward});
   }
 
-  Task<> open_next_shards(size_t min_key_count) {
-    searched_key_count_ += std::max(min_key_count, searched_key_count_ / 2);
-    ShardMatches matches = cursors_.search_shards(searched_key_count_);
+  Task<> search_next_keys(size_t min_key_count) {
+    if (searched_key_count_ > 0 && stop_key_) {
+      co_await access_.yield_if_needed();
+      cursors_.skip_to_key(*stop_key_);
+    }
+    const size_t key_count =
+        std::min(std::max(min_key_count, searched_key_count_), kMaxSearchedKeyCount);
+    searched_key_count_ += key_count;
+    // Outside the row cache, a cursor reads consecutive keys much faster than lookups do.
+    const bool prefers_cursors = listed_keys_->get_miss_count() > 2 * is_opened_.size();
+    ShardMatches matches = cursors_.search_shards(prefers_cursors ? 0 : key_count);
     stop_key_ = std::move(matches.stop_key);
-    for (const size_t index : matches.indexes) {
+    std::erase_if(matches.keys, [&](const ShardKey& key) { return is_opened_[key.shard_index]; });
+    listed_keys_->assign_keys(matches.keys);
+    for (const size_t index : matches.unlisted_indexes) {
       if (is_opened_[index]) continue;
       is_opened_[index] = true;
       auto source = std::make_unique<Source>();
@@ -199,15 +235,6 @@ class MergingCursor final : public RowCursor {
     }
   }
 
-  Task<> fetch_row(ShardId shard_id, std::string_view key, RowBuffer& rows) {
-    const auto cursor = access_.open_cursor(shard_id, scan_.relation->id,
-                                            {{.start = std::string(key), .is_single_key = true}});
-    for (bool has_more = true; has_more;) {
-      has_more = co_await cursor->read_rows(1, fetched_row_);
-      if (fetched_row_.get_row_count() > 0) rows.append_row(key, fetched_row_.get_value(0));
-    }
-  }
-
   const ScanNode& scan_;
   ScanCursors& cursors_;
   std::vector<ShardId>& row_shard_ids_;
@@ -215,15 +242,16 @@ class MergingCursor final : public RowCursor {
   ShardAccess& access_;
   // Parallel to ShardAccess::get_shards.
   std::vector<bool> is_opened_;
+  // All precede `stop_key_`.
+  std::unique_ptr<ListedKeys> listed_keys_;
   // The sources that have an entry.
   std::vector<std::unique_ptr<Source>> heap_;
-  // No key of an unopened shard precedes it. Empty if those shards have no keys, and arbitrary
+  // The next search starts here. Empty if the unopened shards have no further keys, and arbitrary
   // before the first search.
   std::optional<std::string> stop_key_ = "";
   size_t searched_key_count_ = 0;
   size_t buffered_byte_count_ = 0;
   StatementCharge buffer_charge_;
-  RowBuffer fetched_row_;
 };
 
 }  // namespace

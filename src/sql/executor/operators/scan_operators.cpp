@@ -13,6 +13,7 @@
 #include "sql/executor/operators/merging_cursor.h"
 #include "sql/executor/operators/scan_cursors.h"
 #include "sql/executor/operators/update_lock_operator.h"
+#include "sql/executor/partition_routing.h"
 #include "sql/plan/reference_changes.h"
 #include "sql/plan/subquery_comparison.h"
 #include "types/comparison.h"
@@ -38,7 +39,10 @@ bool decode_matching_row(const ScanNode& scan, const ExpressionPtr& filter,
 class ScanOperator final : public Operator {
  public:
   ScanOperator(const ScanNode& node, ExecutionContext& context)
-      : node_(node), context_(context), shards_(context.access->get_shards()) {}
+      : node_(node),
+        context_(context),
+        shards_(context.access->get_shards()),
+        partition_filter_(*node.relation) {}
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     if (!cursors_) {
@@ -52,7 +56,7 @@ class ScanOperator final : public Operator {
       batch_sizer_.finish_batch(context_.get_time(), next_index_ - batch_start_index_);
       co_await context_.yield_if_needed();
     }
-    batch.reset_rows(node_.relation->columns.size() + 2);
+    batch.reset_rows(node_.relation->columns.size() + (node_.probed_lock_mode ? 3 : 2));
     if (next_index_ == stored_rows_.get_row_count()) {
       if (!cursor_ && !open_next_cursor()) co_return false;
       // The first fetch is as small as the parent's LIMIT. If the filter rejects rows, they grow.
@@ -61,6 +65,9 @@ class ScanOperator final : public Operator {
           std::min<uint64_t>(max_row_count, remaining_row_count_));
       next_index_ = 0;
       if (!co_await cursor_->read_rows(fetch_row_count_, stored_rows_)) cursor_.reset();
+      cursor_row_count_ += stored_rows_.get_row_count();
+      if (!cursor_ && is_shard_cursor_ && cursors_->was_cursor_avoidable(cursor_row_count_))
+        co_await context_.access->record_empty_read(shard_id_, cursors_->get_read_relation_id());
     }
     batch_sizer_.start_batch(context_.get_time());
     batch_start_index_ = next_index_;
@@ -68,6 +75,7 @@ class ScanOperator final : public Operator {
       decode_rows(batch, std::min<uint64_t>(max_row_count, remaining_row_count_));
     };
     co_await ComputationStep(context_, step);
+    if (node_.probed_lock_mode) co_await probe_rows(batch, *node_.probed_lock_mode);
     remaining_row_count_ -= batch.get_row_count();
     if (remaining_row_count_ == 0) {
       cursor_.reset();
@@ -80,8 +88,23 @@ class ScanOperator final : public Operator {
  private:
   // Each merged row costs a lookup, so larger fetches save nothing.
   static constexpr size_t kMaxMergeReadAhead = 32;
+  // Bounds the cost for a scan whose rows are sorted afterwards.
+  static constexpr size_t kMaxProbedRowCount = 1024;
 
   [[nodiscard]] bool merges_shards() const { return cursors_->is_ordered() && shards_.size() > 1; }
+
+  Task<> probe_rows(RowBatch& batch, RowLockMode mode) {
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      const std::span<Value> row = batch.get_row(index);
+      const std::span<const Value> scanned_row = row.first(row.size() - 1);
+      RowProbe probe = kUnknownRowProbe;
+      if (++probed_row_count_ <= kMaxProbedRowCount) {
+        probe = co_await context_.access->probe_row(
+            get_scanned_shard(scanned_row), node_.relation->id, get_scanned_key(scanned_row), mode);
+      }
+      row.back() = Value::from_integer(probe);
+    }
+  }
 
   void reset_row_limit() {
     remaining_row_count_ = node_.shard_row_limit == 0 ? UINT64_MAX : node_.shard_row_limit;
@@ -90,6 +113,8 @@ class ScanOperator final : public Operator {
 
   // Returns false if there is none.
   bool open_next_cursor() {
+    cursor_row_count_ = 0;
+    is_shard_cursor_ = false;
     while (!cursor_) {
       if (!input_keys_.empty()) {
         // The variables change from key to key, so each needs its own cursor.
@@ -103,6 +128,9 @@ class ScanOperator final : public Operator {
         }
         break;
       }
+      cursor_ = cursors_->open_listed_cursor(row_shard_ids_);
+      if (cursor_) break;
+      row_shard_ids_.clear();
       const std::optional<size_t> shard_index = cursors_->take_next_shard();
       if (!shard_index) return false;
       shard_id_ = shards_[*shard_index];
@@ -110,6 +138,7 @@ class ScanOperator final : public Operator {
         input_keys_ = context_.inputs[*shard_index];
       } else {
         cursor_ = cursors_->open_shard_cursor(*shard_index);
+        is_shard_cursor_ = cursor_ != nullptr;
       }
     }
     reset_row_limit();
@@ -122,16 +151,20 @@ class ScanOperator final : public Operator {
     const size_t end_index =
         std::min(stored_rows_.get_row_count(), batch_start_index_ + batch_sizer_.get_row_limit());
     batch.reserve_rows(std::min(max_row_count, end_index - next_index_));
+    const bool has_partitions = static_cast<bool>(node_.relation->partitioning);
     for (; next_index_ < end_index && batch.get_row_count() < max_row_count; ++next_index_) {
+      if (has_partitions && !partition_filter_.accepts_key(stored_rows_.get_key(next_index_)))
+        continue;
       const std::span<Value> row = batch.append_row();
       if (!decode_matching_row(node_, filter, stored_rows_.get_value(next_index_), row, context_)) {
         batch.remove_last_row();
         continue;
       }
       if (node_.outputs_row_identity) {
-        row[row.size() - 2] =
-            Value::from_integer(merges_shards() ? row_shard_ids_[next_index_] : shard_id_);
-        row[row.size() - 1] = Value::from_string(stored_rows_.get_key(next_index_));
+        const size_t shard_column = node_.relation->columns.size();
+        row[shard_column] =
+            Value::from_integer(row_shard_ids_.empty() ? shard_id_ : row_shard_ids_[next_index_]);
+        row[shard_column + 1] = Value::from_string(stored_rows_.get_key(next_index_));
       }
     }
   }
@@ -139,17 +172,22 @@ class ScanOperator final : public Operator {
   const ScanNode& node_;
   ExecutionContext& context_;
   std::span<const ShardId> shards_;
+  PartitionRowFilter partition_filter_;
   // Set by the first read_batch, because it evaluates the key ranges.
   boost::optional<ScanCursors> cursors_;
   // The rows that the current cursor may still output.
   uint64_t remaining_row_count_ = 0;
   bool has_started_ = false;
+  size_t probed_row_count_ = 0;
   ShardId shard_id_ = 0;
-  // Replaces `shard_id_` in a merge. Parallel to `stored_rows_`.
+  // Replaces `shard_id_` for a cursor of several shards. Then it is parallel to `stored_rows_`.
   std::vector<ShardId> row_shard_ids_;
   // For ScanNode::reads_input_keys: the current shard's remaining input.
   std::string_view input_keys_;
   std::unique_ptr<RowCursor> cursor_;
+  // `cursor_` reads all ranges of `shard_id_`.
+  bool is_shard_cursor_ = false;
+  size_t cursor_row_count_ = 0;
   size_t fetch_row_count_ = 0;
   RowBuffer stored_rows_;
   size_t next_index_ = 0;
@@ -243,6 +281,7 @@ class LockOperator final : public Operator {
       : scan_(scan),
         policy_(lock.policy),
         precedes_write_(lock.precedes_write),
+        rejects_written_rows_(lock.rejects_written_rows),
         key_change_condition_(std::move(lock.key_change_condition)),
         assignments_(assignments),
         constant_update_(constant_update),
@@ -286,6 +325,18 @@ class LockOperator final : public Operator {
       if (recheck_error_) continue;
       if (locked_row.is_written_by_nested_statement && precedes_write_)
         throw make_triggered_change_error(policy_.mode == kUpdateLock ? "deleted" : "updated");
+      if (locked_row.is_written_by_statement && rejects_written_rows_) {
+        throw SqlError(SqlState::kCardinalityViolation,
+                       "MERGE command cannot affect row a second time")
+            .with_hint("Remove the source rows that match the same target row.");
+      }
+      if (locked_row.new_key && scan_.relation->partitioning &&
+          decode_storage_number(*locked_row.new_key) !=
+              decode_storage_number(get_scanned_key(row))) {
+        throw SqlError(
+            SqlState::kSerializationFailure,
+            "tuple to be locked was already moved to another partition due to concurrent update");
+      }
       if (locked_row.state == LockedRow::State::kReusedKey)
         resolve_reused_key(scan_, row, locked_row, context_);
       if (policy_.mode == kKeyShareLock) resolve_key_share(scan_, locked_row);
@@ -339,6 +390,7 @@ class LockOperator final : public Operator {
   const ScanNode& scan_;
   RowLockPolicy policy_;
   bool precedes_write_;
+  bool rejects_written_rows_;
   ExpressionPtr key_change_condition_;
   // Those of an update that assigns a key column, otherwise empty.
   std::span<const Assignment> assignments_;

@@ -62,8 +62,7 @@ Task<> Execution::open_relation() {
     context_.check_target(context_.get_targets().front());
     check_lock_tokens();
   }
-  if (!context_.request.has_locking() && context_.get_targets().size() > 1 &&
-      context_.get_snapshot() != 0)
+  if (!context_.request.has_locking() && get_shards().size() > 1 && context_.get_snapshot() != 0)
     stabilization_time_ = get_time() + kMaxUnstableDuration;
 }
 
@@ -94,6 +93,30 @@ Task<std::string> Execution::find_tail_start(ShardId shard_id, RelationId relati
                                              const KeyRange& range, size_t key_count) {
   // The cursor that reads the rows checks the target.
   return context_.environment.store.find_tail_start({relation_id, shard_id}, range, key_count);
+}
+
+// Locker::acquire_row_lock does not skip internal and speculative locks.
+Task<RowProbe> Execution::probe_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                                    RowLockMode mode) {
+  const RequestTarget& target = context_.get_target(shard_id);
+  ShardParticipant& primary = *target.primary;
+  if (primary.is_stopped() || !primary.get_spills().is_empty()) co_return kUnknownRowProbe;
+  const RowTable& rows = primary.get_locks().get_rows();
+  if (const auto row = rows.find(RowIdView(relation_id, key)); row != rows.end()) {
+    const auto& holders = row->second.lock.get_holders();
+    if (holders.size() != 1) co_return kUnknownRowProbe;
+    const ShardTransaction& holder = *holders.front().transaction;
+    // The snapshot has each commit that a client knew of when the statement started.
+    const bool was_running =
+        holder.commit.is_active() || holder.commit.get_timestamp() > context_.get_snapshot();
+    const bool is_locked = (holders.front().modes & get_conflicting_modes(mode)) != 0 &&
+                           holder.id != context_.request.transaction_id() && was_running &&
+                           !holder.locks.is_internal && !holder.requests.has_speculative_locks;
+    co_return is_locked ? kLockedRowProbe : kUnknownRowProbe;
+  }
+  const RowVersion newest = co_await context_.read_newest_version(target, relation_id, key);
+  if (newest.commit_timestamp > context_.get_snapshot()) co_return kChangedRowProbe;
+  co_return newest.value ? static_cast<RowProbe>(newest.commit_timestamp) : kUnknownRowProbe;
 }
 
 bool Execution::has_reused_keys(ShardId shard_id) {

@@ -14,8 +14,8 @@ namespace tessera {
 class Execution final : public ShardAccess {
  public:
   Execution(ShardEnvironment& environment, DeadlockDetector& deadlock_detector,
-            const proto::ExecuteRequest& request, RequestTargets targets)
-      : context_(environment, request, std::move(targets)),
+            const proto::ExecuteRequest& request, AdmittedShards shards)
+      : context_(environment, request, std::move(shards)),
         locker_(context_, deadlock_detector, provisional_) {}
 
   RequestContext& get_context() { return context_; }
@@ -40,6 +40,12 @@ class Execution final : public ShardAccess {
   Task<> fix_snapshot(ShardId shard_id, RelationId relation_id) override {
     return reader_.fix_snapshot(shard_id, relation_id);
   }
+  [[nodiscard]] bool can_find_cached_rows() const override {
+    return !context_.request.has_locking();
+  }
+  void find_cached_rows(RelationId relation_id, std::span<RowLookup> lookups) override {
+    reader_.find_cached_rows(relation_id, lookups);
+  }
   ShardMatches search_shards(const ShardSearch& search) override {
     return reader_.search_shards(search);
   }
@@ -48,6 +54,8 @@ class Execution final : public ShardAccess {
     context_.check_target(target);
     return reader_.record_empty_read(target, relation_id);
   }
+  Task<RowProbe> probe_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                           RowLockMode mode) override;
   void ignore_pending_increments() override { reader_.ignore_pending_increments(); }
   Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            RowLockPolicy policy) override {
@@ -81,6 +89,10 @@ class Execution final : public ShardAccess {
   Task<> overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                        std::optional<std::string> value) override {
     return writer_.overwrite_row(shard_id, relation_id, key, value);
+  }
+  Task<> insert_absent_row(ShardId shard_id, RelationId relation_id, std::string_view key,
+                           std::string value) override {
+    return writer_.overwrite_row(shard_id, relation_id, key, std::move(value), /*is_absent=*/true);
   }
   Task<std::optional<std::string>> lock_newest_row(ShardId shard_id, RelationId relation_id,
                                                    std::string_view key) override {

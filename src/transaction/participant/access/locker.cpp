@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "common/speculative_lock_error.h"
 #include "transaction/participant/early_release/provisional_versions.h"
+#include "transaction/participant/early_release/receipts.h"
 #include "transaction/participant/spill/spill_loader.h"
 
 namespace tessera {
@@ -441,6 +442,11 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
                                                target.primary->get_shard_id(), relation_id, key);
   }
   if (accepts_provisional_version) release_row_early(row->second);
+  if (accepts_provisional_version && provisional_.requires_receipts() &&
+      !row->second.lock.has_waiters() && !row->second.lock.is_held_by(*target.transaction)) {
+    request_receipts_of_holder(deadlock_detector_.get_rpc_node(), target.primary->get_shard_id(),
+                               row->second);
+  }
   // In PostgreSQL's order of events, a window has not taken its locks yet. Reporting the row as
   // locked would reveal the speculation, and waiting only delays the result.
   const absl::Cleanup clear_deadline = [this] { speculative_lock_deadline_ = TimePoint::max(); };
@@ -463,6 +469,7 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   const bool is_locked = co_await acquire_lock(target, row->second.lock, &row->first, policy,
                                                record_lock, ignores_queue);
   if (!is_locked && is_nowait) throw SqlError(SqlState::kLockNotAvailable, "could not obtain lock");
+  has_hot_lock_ |= is_locked && policy.mode != kKeyShareLock && row->second.lock.is_hot();
   const auto& versions = row->second.provisional_versions;
   if (is_locked && !versions.empty() && policy.mode != kKeyShareLock &&
       (!accepts_provisional_version || versions.back().writer->commit.is_restored())) {

@@ -40,6 +40,8 @@ class Locker {
                                     AnyLockPolicy policy);
   // Tells the shard's HotRowSet that the request is about to lock `row`.
   void record_contention(const RequestTarget& target, RowTable::iterator row);
+  // See ExecuteResponse.holds_hot_lock.
+  [[nodiscard]] bool has_hot_lock() const { return has_hot_lock_; }
 
  private:
   // Like wait_for_lock, but the waits for `lock_id` that a change of the primary has interrupted
@@ -55,6 +57,7 @@ class Locker {
   ProvisionalReader& provisional_;
   // Set while NOWAIT or SKIP LOCKED waits for a speculation window.
   TimePoint speculative_lock_deadline_ = TimePoint::max();
+  bool has_hot_lock_ = false;
 };
 
 }  // namespace tessera

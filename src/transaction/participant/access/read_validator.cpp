@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transaction/index_versions.h"
+#include "transaction/participant/access/row_history.h"
 
 namespace tessera {
 namespace {
@@ -84,6 +85,22 @@ void ReadValidator::record_read(const RequestTarget& target, RelationId relation
                                 const KeyRange& range) {
   if (!context_.request.reports_reads()) return;
   read_ranges_.push_back(make_read_range(target.primary->get_shard_id(), relation_id, range));
+}
+
+void ReadValidator::record_search(const ShardSearch& search,
+                                  const std::optional<std::string>& stop_key) {
+  if (!context_.request.reports_reads()) return;
+  for (const KeyRange& range : search.ranges) {
+    proto::ReadRange read = make_read_range(0, search.relation_id, range);
+    if (stop_key && search.is_backward) {
+      read.set_start(std::max(read.start(), *stop_key));
+    } else if (stop_key && (read.end().empty() || read.end() > *stop_key)) {
+      read.set_end(*stop_key + '\0');
+    }
+    if (!read.end().empty() && read.start() >= read.end()) continue;
+    read.set_is_on_all_shards(true);
+    read_ranges_.push_back(std::move(read));
+  }
 }
 
 void ReadValidator::record_write_dependency(const RequestTarget& target, RelationId relation_id,
@@ -209,7 +226,15 @@ Task<bool> ReadValidator::is_range_unchanged(const RequestTarget& target, Relati
     // Garbage collection can have removed a deletion that followed the snapshot.
     if (!newest.value && context_.get_snapshot() < store.get_garbage_collection_horizon())
       co_return false;
-    co_return newest.commit_timestamp <= context_.get_snapshot() && !is_dropped();
+    if (newest.commit_timestamp <= context_.get_snapshot()) co_return !is_dropped();
+    if (newest.value) co_return false;
+    // A hidden pending version also reads as a new tombstone, but ends no row. A row that existed
+    // only after the snapshot is a change too: a unique violation can have revealed it.
+    const HistoryQuery query{{relation_id, range.start}, context_.get_snapshot()};
+    RowHistory history;
+    if (can_have_history(target, query))
+      history = co_await read_row_history(context_, target, query);
+    co_return history.end_timestamp == 0 && !is_dropped();
   }
   while (true) {
     RowBuffer old_rows;

@@ -14,6 +14,8 @@ class ReadValidator {
 
   // Under SERIALIZABLE: the result depends on `range`, which no lock protects.
   void record_read(const RequestTarget& target, RelationId relation_id, const KeyRange& range);
+  // A search of the key directory reads its ranges on all shards, up to `stop_key`.
+  void record_search(const ShardSearch& search, const std::optional<std::string>& stop_key);
   // The same for the keys of a write that has failed or is undone. They also validate in an index
   // that is being dropped.
   void record_write_dependency(const RequestTarget& target, RelationId relation_id,

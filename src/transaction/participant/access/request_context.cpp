@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/speculative_lock_error.h"
+#include "transaction/participant/primary_table.h"
 
 namespace tessera {
 namespace {
@@ -18,10 +19,11 @@ constexpr size_t kMaxShardWriteSize = size_t{1536} << 20;
 }  // namespace
 
 RequestContext::RequestContext(ShardEnvironment& shard_environment,
-                               const proto::ExecuteRequest& execute_request, RequestTargets targets)
+                               const proto::ExecuteRequest& execute_request, AdmittedShards shards)
     : environment(shard_environment),
       request(execute_request),
-      targets_(std::move(targets)),
+      targets_(std::move(shards.targets)),
+      primary_table_(std::move(shards.table)),
       shard_generation_(environment.shard_generation),
       snapshot_(request.snapshot()),
       commit_wait_timeout_(request.has_locking() ? request.locking().lock_timeout_nanoseconds()
@@ -49,10 +51,28 @@ RequestContext::~RequestContext() {
 
 RequestTarget& RequestContext::get_target(ShardId shard_id) {
   const std::span<const ShardId> shard_ids = get_shard_ids();
-  const auto found = std::ranges::lower_bound(shard_ids, shard_id);
-  TESSERA_CHECK(found != shard_ids.end() && *found == shard_id, "shard {} is not in the request",
-                shard_id);
-  return targets_[found - shard_ids.begin()];
+  const auto shard_index =
+      static_cast<uint32_t>(find_shard_index(shard_ids, shard_id).value_or(shard_ids.size()));
+  TESSERA_CHECK(shard_index < shard_ids.size(), "shard {} is not in the request", shard_id);
+  if (!has_deferred_targets()) return targets_[shard_index];
+  if (target_numbers_.empty()) {
+    target_numbers_.resize(shard_ids.size());
+    for (uint32_t index = 0; index < targets_.size(); ++index)
+      target_numbers_[targets_[index].shard_index] = index + 1;
+  }
+  uint32_t& number = target_numbers_[shard_index];
+  if (number == 0) {
+    // The pointer owns nothing, because `primary_table_` outlives it. An atomic reference count
+    // would keep the cache misses of consecutive calls from overlapping.
+    targets_.push_back(
+        {.primary = {std::shared_ptr<void>(), primary_table_->find_entry(shard_id)->primary.get()},
+         .shard_index = shard_index,
+         .is_stable = true,
+         .has_only_stored_rows = true,
+         .is_load_counted = false});
+    number = targets_.size();
+  }
+  return targets_[number - 1];
 }
 
 void RequestContext::cancel_execution() {

@@ -17,6 +17,8 @@ struct RequestTarget {
   std::shared_ptr<ShardParticipant> primary;
   // Null if the transaction has taken no lock on this shard.
   ShardTransactionPointer transaction;
+  // In the request's shards.
+  uint32_t shard_index = 0;
   // Only without `transaction`: the lease has covered the snapshot, and the store has every
   // version at or below it that this request reads. The primary is no longer needed.
   bool is_stable = false;
@@ -28,20 +30,31 @@ struct RequestTarget {
 };
 using RequestTargets = absl::InlinedVector<RequestTarget, 1>;
 
+class PrimaryTable;
+
+struct AdmittedShards {
+  // In the order of the request's shards, with capacity for all. The first shard has one.
+  RequestTargets targets;
+  // Set if some targets are deferred until their first use, which only a read of all primaries of
+  // the loop does. Those are stable, and have only stored rows.
+  std::shared_ptr<const PrimaryTable> table = nullptr;
+};
+
 // What all parts of one ExecuteRequest share: its shards, its snapshot, and waits that end when it
 // cannot continue.
 class RequestContext {
  public:
-  // `targets` is parallel to the request's shards, which are sorted.
   RequestContext(ShardEnvironment& shard_environment, const proto::ExecuteRequest& execute_request,
-                 RequestTargets targets);
+                 AdmittedShards shards);
   RequestContext(const RequestContext&) = delete;
   RequestContext& operator=(const RequestContext&) = delete;
   ~RequestContext();
 
+  // Parallel to get_shard_ids, unless has_deferred_targets.
   RequestTargets& get_targets() { return targets_; }
+  [[nodiscard]] bool has_deferred_targets() const { return primary_table_ != nullptr; }
   [[nodiscard]] std::span<const ShardId> get_shard_ids() const {
-    return {request.shard_ids().data(), targets_.size()};
+    return {request.shard_ids().data(), static_cast<size_t>(request.shard_ids_size())};
   }
   RequestTarget& get_target(ShardId shard_id);
   // Whether ShardEnvironment::shard_generation has changed since the request arrived.
@@ -86,8 +99,10 @@ class RequestContext {
   [[nodiscard]] bool is_canceled() const { return is_canceled_; }
   // Precedes the first step that a repetition of the request must not follow.
   void forbid_interruption() { allows_interruption_ = false; }
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  [[nodiscard]] bool is_waiting() const { return current_queue_ != nullptr; }
   // Whether the request is waiting, and could be refused as if it had not arrived.
-  [[nodiscard]] bool is_interruptible() const { return current_queue_ != nullptr && can_refuse(); }
+  [[nodiscard]] bool is_interruptible() const { return is_waiting() && can_refuse(); }
   // Makes check_target throw kShardDraining. Requires is_interruptible.
   void interrupt_wait();
   // A request that has sent a batch cannot start again on another primary.
@@ -120,6 +135,9 @@ class RequestContext {
   [[nodiscard]] bool can_refuse() const;
 
   RequestTargets targets_;
+  std::shared_ptr<const PrimaryTable> primary_table_;
+  // With deferred targets: for each shard, its index in `targets_` plus 1, or 0.
+  std::vector<uint32_t> target_numbers_;
   uint64_t shard_generation_;
   Timestamp snapshot_;
   // Started at the request's arrival.
@@ -128,6 +146,7 @@ class RequestContext {
   Duration commit_wait_timeout_;
   bool is_nowait_ = false;
   bool has_written_ = false;
+  TimePoint start_time_ = environment.loop.get_time();
   TimeSlice time_slice_;
   WaitQueue* current_queue_ = nullptr;
   bool is_canceled_ = false;

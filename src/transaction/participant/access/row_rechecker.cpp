@@ -12,6 +12,10 @@ namespace {
                  is_deleted ? "delete" : "update");
 }
 
+LockedRow skip_written_row() {
+  return {.state = LockedRow::State::kSkipped, .is_written_by_statement = true};
+}
+
 LockModes get_held_modes(const RequestTarget& target, RowIdView row_id) {
   const RowTable& rows = target.primary->get_locks().get_rows();
   const auto row = rows.find(row_id);
@@ -123,9 +127,8 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
     co_return LockedRow{.state = LockedRow::State::kSkipped,
                         .is_written_by_nested_statement = true};
   }
-  if (row->escrow && row->escrow->is_incremented_since(id, context_.request.command_id())) {
-    co_return LockedRow{.state = LockedRow::State::kSkipped};
-  }
+  if (row->escrow && row->escrow->is_incremented_since(id, context_.request.command_id()))
+    co_return skip_written_row();
   // The key also identifies a row that another transaction has deleted.
   if (row->prior_deletion == RowEntry::Deletion::kAfterSnapshot && context_.is_repeatable_read()) {
     const auto* write = row->find_write_before(transaction, context_.request.command_id());
@@ -140,8 +143,7 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
   }
   const bool is_written = !row->writes.empty() && row->is_writer(*target.transaction) &&
                           row->writes.back().command_id >= context_.request.command_id();
-  if (is_written && row->writes.back().snapshot_value)
-    co_return LockedRow{.state = LockedRow::State::kSkipped};
+  if (is_written && row->writes.back().snapshot_value) co_return skip_written_row();
   if (policy.mode != kKeyShareLock) context_.check_write_is_visible(*row);
   const auto unchanged_state =
       is_written ? LockedRow::State::kSkipped : LockedRow::State::kUnchanged;
@@ -150,7 +152,7 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
       reader_.scans_outdated_versions() || is_provisional ? 0 : context_.get_snapshot();
   if (row->find_write_before(*target.transaction, context_.request.command_id()) != nullptr ||
       target.primary->get_state().get_max_timestamp() <= seen_timestamp) {
-    co_return LockedRow{.state = unchanged_state};
+    co_return LockedRow{.state = unchanged_state, .is_written_by_statement = is_written};
   }
 
   RowVersion newest = co_await (
@@ -158,7 +160,7 @@ Task<LockedRow> RowRechecker::lock_row(ShardId shard_id, RelationId relation_id,
                      : context_.read_newest_version(target, relation_id, key));
   // Garbage collection can have removed a deletion, with its timestamp.
   if (newest.value && newest.commit_timestamp <= seen_timestamp)
-    co_return LockedRow{.state = unchanged_state};
+    co_return LockedRow{.state = unchanged_state, .is_written_by_statement = is_written};
   // REPEATABLE READ fails after any change, unless it only needs the key.
   const bool needs_history =
       !context_.is_repeatable_read() || (policy.mode == kKeyShareLock && newest.value);
@@ -218,8 +220,8 @@ Task<LockedRow> RowRechecker::lock_moved_row(const RequestTarget& target, Relati
 
 LockedRow RowRechecker::build_updated_row(const RequestTarget& target, const RowEntry& row,
                                           RowVersion newest, Timestamp release_timestamp) const {
-  if (!newest.value || (!row.writes.empty() && row.is_writer(*target.transaction)))
-    return {.state = LockedRow::State::kSkipped};
+  if (!row.writes.empty() && row.is_writer(*target.transaction)) return skip_written_row();
+  if (!newest.value) return {.state = LockedRow::State::kSkipped};
   if (newest.commit_timestamp > release_timestamp)
     throw make_recheck_error("The row has changed since its new values were computed.");
   const Increment* total = row.escrow ? row.escrow->find_total_before(target.transaction->id,

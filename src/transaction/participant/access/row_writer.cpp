@@ -154,9 +154,11 @@ void RowWriter::record_successor(const RequestTarget& target, RowIdView original
 }
 
 Task<> RowWriter::overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                                std::optional<std::string> value) {
+                                std::optional<std::string> value, bool is_absent) {
   const RequestTarget& target = context_.get_target(shard_id);
   RowEntry& row = *co_await locker_.acquire_row_lock(target, relation_id, key, {kNoKeyUpdateLock});
+  if (is_absent && row.writes.empty())
+    row.prior_deletion = std::max(row.prior_deletion, RowEntry::Deletion::kBeforeSnapshot);
   buffer_write(target, row, {relation_id, key}, std::move(value));
 }
 

@@ -20,7 +20,7 @@ class RowWriter {
                       std::string_view new_key, std::string value);
   void delete_relocated_row(ShardId shard_id, RelationId relation_id, std::string_view key);
   Task<> overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                       std::optional<std::string> value);
+                       std::optional<std::string> value, bool is_absent = false);
   Task<std::optional<std::string>> lock_newest_row(ShardId shard_id, RelationId relation_id,
                                                    std::string_view key);
   Task<std::optional<ConflictingRow>> find_conflicting_row(ShardId shard_id, RelationId relation_id,

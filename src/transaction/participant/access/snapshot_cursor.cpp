@@ -1,5 +1,7 @@
 #include "transaction/participant/access/snapshot_cursor.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "transaction/participant/spill/spill_overlay.h"
@@ -9,6 +11,7 @@ namespace {
 
 constexpr size_t kBatchSize = size_t{256} << 10;
 constexpr size_t kMaxRangesPerBatch = 256;
+constexpr size_t kMaxLookupCount = 32;
 
 // Whether the transaction has spilled, and has written to a table that `request` reads as empty.
 // merge_own_writes would miss such rows.
@@ -41,6 +44,11 @@ Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
     KeyRange& range = ranges_[range_index_];
     const size_t row_count = std::max<size_t>(1, max_row_count - rows.get_row_count());
     const bool has_own_writes = target_.transaction && target_.transaction->writes.has_changes();
+    if (const size_t key_count = std::min({end_index - range_index_, row_count, kMaxLookupCount});
+        key_count > 1 && !has_own_writes && read_cached_keys(range_index_ + key_count, rows)) {
+      if (rows.get_row_count() >= max_row_count || rows.get_byte_count() >= kBatchSize) break;
+      continue;
+    }
     RowBuffer stored_rows;
     std::optional<std::string> remainder;
     if (!has_only_own_rows)
@@ -67,8 +75,31 @@ Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
     co_await reader_.record_empty_read(target_, relation_id_);
   // Readers take no relation lock, so the rows can have been dropped during the read.
   context_.check_target(target_);
-  reader_.relations_.check_relation_version(target_, /*has_started=*/true);
+  if (!target_.has_only_stored_rows || context_.have_shards_changed())
+    reader_.relations_.check_relation_version(target_, /*has_started=*/true);
   co_return range_index_ < ranges_.size();
+}
+
+// The rows of a stopped primary can be outside the store.
+bool SnapshotCursor::read_cached_keys(size_t end_index, RowBuffer& rows) {
+  const ShardParticipant& primary = *target_.primary;
+  if (!are_keys_cached_ || primary.is_stopped() || !primary.get_spills().is_empty()) return false;
+  absl::InlinedVector<RowLookup, kMaxLookupCount> lookups;
+  for (size_t index = range_index_; index < end_index && ranges_[index].is_single_key; ++index)
+    lookups.push_back({primary.get_shard_id(), ranges_[index].start});
+  if (lookups.empty()) return false;
+  context_.environment.store.find_cached_rows(relation_id_, context_.get_snapshot(), lookups);
+  for (const RowLookup& lookup : lookups) {
+    are_keys_cached_ = lookup.is_answered;
+    if (!lookup.is_answered) break;
+    if (lookup.value) rows.append_row(lookup.key, *lookup.value);
+    if (!context_.request.has_locking()) {
+      context_.environment.hot_keys.count_access(HotKeySampler::Access::kRead, lookup.shard_id,
+                                                 relation_id_, lookup.key);
+    }
+    reader_.validator_.record_read(target_, relation_id_, ranges_[range_index_++]);
+  }
+  return lookups.front().is_answered;
 }
 
 Task<std::optional<std::string>> SnapshotCursor::read_stored_rows(const KeyRange& range,

@@ -21,6 +21,9 @@ class SnapshotCursor final : public RowCursor {
   Task<bool> read_rows(size_t max_row_count, RowBuffer& rows) override;
 
  private:
+  // Reads the next ranges before `end_index` from the row cache, as far as they are single keys
+  // that it has. Returns false if it has read none.
+  bool read_cached_keys(size_t end_index, RowBuffer& rows);
   // Like MvccStore::scan_rows, with the writes in spills.
   Task<std::optional<std::string>> read_stored_rows(const KeyRange& range, size_t max_row_count,
                                                     RowBuffer& rows);
@@ -36,6 +39,8 @@ class SnapshotCursor final : public RowCursor {
   // The start of the current range advances as it is read.
   std::vector<KeyRange> ranges_;
   size_t range_index_ = 0;
+  // Cleared by a group of keys that read_cached_keys could not finish.
+  bool are_keys_cached_ = true;
   bool is_stable_ = false;
   bool has_found_row_ = false;
 };

@@ -18,29 +18,67 @@ absl::InlinedVector<RelationId, 4> list_read_relations(const proto::ExecuteReque
   return relation_ids;
 }
 
+void count_load(RequestTarget& target) {
+  if (!std::exchange(target.is_load_counted, true))
+    target.primary->load.count_request(/*takes_locks=*/false);
+}
+
 }  // namespace
 
 std::unique_ptr<RowCursor> SnapshotReader::open_cursor(ShardId shard_id, RelationId relation_id,
                                                        std::vector<KeyRange> ranges) {
   RequestTarget& target = context_.get_target(shard_id);
-  if (!std::exchange(target.is_load_counted, true))
-    target.primary->load.count_request(/*takes_locks=*/false);
+  count_load(target);
   return std::make_unique<SnapshotCursor>(*this, target, relation_id, std::move(ranges));
 }
 
-// A SERIALIZABLE transaction must record the ranges of every shard, which its cursors do. A shard
-// that has stopped can have its rows outside the store.
+// No transaction can still prepare at or below the snapshot. The response waits for the lease of a
+// target that is not stable.
+bool SnapshotReader::are_rows_stored(const RequestTarget& target, RelationId relation_id,
+                                     std::span<const KeyRange> ranges) const {
+  if (!target.has_only_stored_rows) return false;
+  return target.is_stable ||
+         target.primary
+             ->find_undecided_writers(relation_id, ranges, context_.get_snapshot(),
+                                      /*includes_increments=*/true)
+             .empty();
+}
+
+void SnapshotReader::find_cached_rows(RelationId relation_id, std::span<RowLookup> lookups) {
+  if (context_.have_shards_changed() || context_.get_snapshot() == 0) return;
+  for (const RowLookup& lookup : lookups)
+    __builtin_prefetch(&context_.get_target(lookup.shard_id).primary->load);
+  context_.environment.store.find_cached_rows(relation_id, context_.get_snapshot(), lookups);
+  for (RowLookup& lookup : lookups) {
+    if (!lookup.is_answered) continue;
+    RequestTarget& target = context_.get_target(lookup.shard_id);
+    if (!target.is_stable || !target.has_only_stored_rows || context_.request.reports_reads()) {
+      const KeyRange range{.start = std::string(lookup.key), .is_single_key = true};
+      lookup.is_answered = are_rows_stored(target, relation_id, {&range, 1});
+      if (!lookup.is_answered) continue;
+      validator_.record_read(target, relation_id, range);
+    }
+    count_load(target);
+    context_.environment.hot_keys.count_access(HotKeySampler::Access::kRead, lookup.shard_id,
+                                               relation_id, lookup.key);
+  }
+}
+
+// A shard that has stopped can have its rows outside the store.
 ShardMatches SnapshotReader::search_shards(const ShardSearch& search) {
   const RequestTargets& targets = context_.get_targets();
-  if (context_.request.reports_reads() || context_.have_shards_changed() ||
-      std::ranges::none_of(targets, &RequestTarget::has_only_stored_rows)) {
+  if (context_.have_shards_changed() ||
+      (!context_.has_deferred_targets() &&
+       std::ranges::none_of(targets, &RequestTarget::has_only_stored_rows))) {
     return {};
   }
   ShardMatches matches = context_.environment.store.search_shards(search, context_.get_shard_ids(),
                                                                   context_.get_snapshot());
-  for (size_t index = 0; index < targets.size() && matches.excludes_other_shards(); ++index) {
-    if (!targets[index].has_only_stored_rows || !targets[index].is_stable)
-      matches.indexes.push_back(index);
+  if (!matches.excludes_other_shards()) return matches;
+  validator_.record_search(search, matches.stop_key);
+  for (const RequestTarget& target : targets) {
+    if (!are_rows_stored(target, search.relation_id, search.ranges))
+      matches.unlisted_indexes.push_back(target.shard_index);
   }
   return matches;
 }
@@ -130,7 +168,7 @@ Task<> SnapshotReader::stabilize_targets() {
 Task<> SnapshotReader::stabilize_ranges(RequestTarget& target, RelationId relation_id,
                                         std::span<const KeyRange> ranges) {
   // Only stabilize_targets covers ranges that were unknown when the target became stable.
-  if (context_.get_targets().size() == 1 && !context_.has_sent_batch()) target.is_stable = false;
+  if (context_.get_shard_ids().size() == 1 && !context_.has_sent_batch()) target.is_stable = false;
   context_.check_target(target);
   if (target.is_stable) co_return;
   const ShardParticipant& primary = *target.primary;
@@ -159,14 +197,14 @@ Task<> SnapshotReader::stabilize_ranges(RequestTarget& target, RelationId relati
         target, primary.find_undecided_writers(relation_id, ranges, context_.get_snapshot(),
                                                !ignores_pending_increments_));
   }
-  if (target.transaction || context_.get_targets().size() > 1) co_return;
+  if (target.transaction || context_.get_shard_ids().size() > 1) co_return;
   if (!context_.has_lease(target)) co_await context_.confirm_lease(target);
   target.is_stable = true;
 }
 
 Task<> SnapshotReader::prepare_streaming() {
   if (context_.get_snapshot() == 0) co_return;
-  if (context_.get_targets().size() == 1) context_.get_targets().front().is_stable = false;
+  if (context_.get_shard_ids().size() == 1) context_.get_targets().front().is_stable = false;
   co_await stabilize_targets();
 }
 

@@ -20,6 +20,7 @@ class SnapshotReader {
   std::unique_ptr<RowCursor> open_cursor(ShardId shard_id, RelationId relation_id,
                                          std::vector<KeyRange> ranges);
   Task<> fix_snapshot(ShardId shard_id, RelationId relation_id);
+  void find_cached_rows(RelationId relation_id, std::span<RowLookup> lookups);
   ShardMatches search_shards(const ShardSearch& search);
   Task<> record_empty_read(const RequestTarget& target, RelationId relation_id);
   void ignore_pending_increments();
@@ -38,6 +39,10 @@ class SnapshotReader {
   // Returns the undecided writers of what the request reads.
   using WriterFinder = absl::FunctionRef<std::vector<ShardTransactionPointer>()>;
 
+  // Whether the store has exactly the rows that the request must see in `ranges`. Requires that
+  // the shards have not changed.
+  [[nodiscard]] bool are_rows_stored(const RequestTarget& target, RelationId relation_id,
+                                     std::span<const KeyRange> ranges) const;
   // Takes a snapshot that has no commit without those that a client knew of before its start.
   Task<> take_ordered_snapshot(const RequestTarget& target, WriterFinder find_writers);
   // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.

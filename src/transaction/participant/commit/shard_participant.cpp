@@ -28,6 +28,9 @@ Task<> yield_between_steps(ShardParticipant& primary, const ShardTransaction& tr
       /*used_time=*/has_waiter ? Duration::zero() : Duration::max());
 }
 
+// An entry with a smaller one is not worth compressing.
+constexpr size_t kMinBulkWriteSetSize = size_t{4} << 10;
+
 // Serializes the rows from `row_index` on until the chunk is full, and advances `row_index`.
 std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                          proto::WriteSet& write_set) {
@@ -222,7 +225,8 @@ LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, Transactio
   if (kind == proto::ShardEntry::COMMIT || kind == proto::ShardEntry::COMMIT_PREPARED)
     add_inherited_delay(entry);
   if (vote != nullptr) *entry.mutable_vote() = *vote;
-  return append_entry(entry);
+  return entry.write_set().size() >= kMinBulkWriteSetSize ? append_bulk_entry(entry)
+                                                          : append_entry(entry);
 }
 
 LogIndex ShardParticipant::append_bulk_entry(const proto::ShardEntry& entry) {

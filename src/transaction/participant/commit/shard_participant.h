@@ -85,6 +85,10 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   Task<std::optional<std::string>> read_stored_rows(RelationId relation_id, const KeyRange& range,
                                                     Timestamp snapshot, size_t max_row_count,
                                                     RowBuffer& rows);
+  // Like MvccStore::scan_pending_versions.
+  Task<PendingVersions> read_pending_versions(RelationId relation_id, const KeyRange& range,
+                                              SpillId id, Timestamp max_timestamp,
+                                              size_t max_key_count);
   [[nodiscard]] const SpillSet& get_spills() const {
     return detached_spills_ ? *detached_spills_ : state_.get_spills();
   }
@@ -137,6 +141,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void inherit_delay(Duration delay);
   // Returns the wait before a response that can reveal this shard's commits up to `timestamp`.
   [[nodiscard]] Duration get_response_delay(Timestamp timestamp = kMaxTimestamp) const;
+  [[nodiscard]] TimePoint get_inherited_delay_end_time() const { return inherited_delay_end_time_; }
   // Returns an upper bound of the timestamps that the shard has applied.
   [[nodiscard]] Timestamp get_max_timestamp() const {
     return is_stopped_ ? kMaxTimestamp : state_.get_max_timestamp();

@@ -21,11 +21,13 @@ std::optional<TimePoint> ShardParticipant::find_oldest_transaction_start(
     bool allows_migration) const {
   std::optional<TimePoint> start_time;
   for (const auto& [id, transaction] : locks_.get_transactions()) {
-    if (!transaction->commit.is_prepared() &&
-        transaction->commit.get_phase() != CommitPhase::kApplying && !transaction->can_restart() &&
-        !(allows_migration && migration_.can_migrate(*transaction))) {
-      start_time = std::min(start_time.value_or(TimePoint::max()), transaction->start_time);
+    if (transaction->commit.is_prepared() ||
+        transaction->commit.get_phase() == CommitPhase::kApplying || transaction->can_restart()) {
+      continue;
     }
+    const std::optional<TimePoint> obstacle_time =
+        allows_migration ? migration_.find_obstacle_start(*transaction) : transaction->start_time;
+    if (obstacle_time) start_time = std::min(start_time.value_or(TimePoint::max()), *obstacle_time);
   }
   return start_time;
 }

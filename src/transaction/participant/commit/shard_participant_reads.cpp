@@ -26,6 +26,16 @@ Task<std::optional<std::string>> ShardParticipant::read_stored_rows(RelationId r
   co_return std::nullopt;
 }
 
+Task<PendingVersions> ShardParticipant::read_pending_versions(RelationId relation_id,
+                                                              const KeyRange& range, SpillId id,
+                                                              Timestamp max_timestamp,
+                                                              size_t max_key_count) {
+  ++store_read_count;
+  const absl::Cleanup end_read = [this] { --store_read_count; };
+  co_return co_await environment_.store.scan_pending_versions(
+      {relation_id, shard_id_}, range, id, max_timestamp, max_key_count, detached_rows_.get());
+}
+
 ShardTransactionPointer ShardParticipant::find_spill_owner(SpillId id) const {
   ShardTransactionPointer owner =
       locks_.find_transaction(get_spills().get_spills().at(id).transaction_id);

@@ -74,6 +74,8 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
 void ShardParticipant::inherit_delay(Duration delay) {
   inherited_delay_end_time_ =
       std::max(inherited_delay_end_time_, environment_.loop.get_time() + add_delay_margin(delay));
+  environment_.inherited_delay_end_time =
+      std::max(environment_.inherited_delay_end_time, inherited_delay_end_time_);
 }
 
 void ShardParticipant::add_inherited_delay(proto::ShardEntry& entry) const {

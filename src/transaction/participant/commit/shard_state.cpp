@@ -64,8 +64,8 @@ void ShardState::apply_entry(std::string_view payload) {
     case proto::ShardEntry::ALLOCATE_ID_BLOCK:
       break;
     case proto::ShardEntry::SPILL:
-      environment_.clock.observe_timestamp(entry.timestamp());
       spills_.add_rows(entry);
+      environment_.clock.observe_timestamp(spills_.get_max_timestamp());
       ++environment_.shard_generation;
       break;
     case proto::ShardEntry::MERGE_SPILL:
@@ -73,7 +73,7 @@ void ShardState::apply_entry(std::string_view payload) {
       ++environment_.shard_generation;
       break;
     case proto::ShardEntry::DROP_SPILL:
-      spills_.drop_spill(entry.spill().spill_id());
+      spills_.drop_spill(entry.spill());
       ++environment_.shard_generation;
       break;
     case proto::ShardEntry::MIGRATE:
@@ -218,6 +218,7 @@ void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
 
 void ShardState::observe_timestamp(Timestamp timestamp) {
   max_timestamp_ = std::max(max_timestamp_, timestamp);
+  environment_.max_shard_timestamp = std::max(environment_.max_shard_timestamp, timestamp);
   environment_.clock.observe_timestamp(timestamp);
 }
 
@@ -308,6 +309,7 @@ void ShardState::restore_state(std::string_view bytes) {
   increments_.restore_state(state);
   spills_.restore_state(state);
   change_capture_.restore_state(state);
+  environment_.clock.observe_timestamp(spills_.get_max_timestamp());
   // New spill ids come from the clock.
   for (const auto& [id, spill] : spills_.get_spills())
     environment_.clock.observe_timestamp(id - make_spill_id(0));

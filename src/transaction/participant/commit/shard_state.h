@@ -62,6 +62,10 @@ struct ShardEnvironment {
   uint64_t shard_generation = 0;
   // Indexed by ShardId: the number of undecided transactions on its primary.
   std::vector<uint32_t> undecided_counts;
+  // The maxima of all shards: see ShardState::get_max_timestamp and
+  // ShardParticipant::inherit_delay.
+  Timestamp max_shard_timestamp = 0;
+  TimePoint inherited_delay_end_time = TimePoint::min();
   AcknowledgementDelay acknowledgement_delay;
   ChangeRetention change_retention;
 };

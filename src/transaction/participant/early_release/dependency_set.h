@@ -14,6 +14,13 @@ namespace tessera {
 struct ShardTransaction;
 using ShardTransactionPointer = std::shared_ptr<ShardTransaction>;
 
+// The combined proto::Receipts that a shard has for one transaction.
+struct ReceivedReceipts {
+  uint32_t voter_mask = 0;
+  Timestamp max_timestamp = 0;
+  TimePoint release_time = TimePoint::min();
+};
+
 // A transaction's position in the chains of early release on one shard. Its predecessors are the
 // writers of the provisional versions that it has read.
 class DependencySet {
@@ -49,6 +56,8 @@ class DependencySet {
   // Waits for the end of each predecessor that has a commit vote. Returns false if any has aborted,
   // or after a timeout.
   [[nodiscard]] Task<bool> wait_for_predecessors(EventLoop& loop) const;
+
+  ReceivedReceipts receipts;
 
  private:
   void remove_prepared_ids(std::vector<TransactionId>& ids) const;

@@ -22,6 +22,7 @@ bool are_columns_equal(std::span<const uint32_t> columns, std::string_view left,
 
 void ProvisionalReader::accept_provisional_versions(const ProvisionalUpdate& update) {
   if (!context_.is_repeatable_read()) provisional_update_ = &update;
+  accepts_receipts_ = update.requires_receipts;
 }
 
 Task<> ProvisionalReader::wait_for_preparations(const RequestTarget& target) {

@@ -42,7 +42,8 @@ class ProvisionalReader {
   [[nodiscard]] bool requires_receipts() const {
     return provisional_update_->requires_receipts && !context_.request.run_program().commits();
   }
-  // See ExecuteResponse.requests_receipts.
+  // See ExecuteResponse for these two.
+  [[nodiscard]] bool accepts_receipts() const { return accepts_receipts_; }
   [[nodiscard]] bool requests_receipts() const { return requests_receipts_; }
   // Whether a cursor can have missed versions at or below the snapshot.
   [[nodiscard]] bool scans_outdated_versions() const { return scans_outdated_versions_; }
@@ -53,6 +54,7 @@ class ProvisionalReader {
   const ProvisionalUpdate* provisional_update_ = nullptr;
   bool scans_outdated_versions_ = false;
   bool has_provisional_reads_ = false;
+  bool accepts_receipts_ = false;
   bool requests_receipts_ = false;
   bool reveals_provisional_values_ = false;
 };

@@ -1,27 +1,43 @@
 #include "transaction/participant/early_release/receipts.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
-#include "transaction/messages.pb.h"
+#include "transaction/parallel_commit.h"
 #include "transaction/participant/early_release/provisional_versions.h"
+#include "transaction/peer_groups.h"
 
 namespace tessera {
 namespace {
 
-ShardTransactionPointer find_voter(ShardSet& shards, ShardId shard_id, TransactionId id) {
-  const auto primary = shards.find_primary(shard_id);
+// The home shard, which `participant_shard_ids` omits, has the last bit.
+uint32_t get_voter_bit(const proto::PrepareRequest& request, ShardId shard_id) {
+  const auto& shard_ids = request.participant_shard_ids();
+  return uint32_t{1} << (std::ranges::find(shard_ids, shard_id) - shard_ids.begin());
+}
+
+}  // namespace
+
+ReceiptExchange::ReceiptExchange(RpcNode& rpc_node, ClusterView& cluster_view, ShardSet& shards)
+    : loop_(rpc_node.get_loop()), cluster_view_(cluster_view), shards_(shards) {
+  rpc_node.register_handler<proto::Receipt>(
+      [this](const proto::Receipt& receipt, RpcCaller /*caller*/) { handle_receipt(receipt); });
+}
+
+ShardTransactionPointer ReceiptExchange::find_voter(ShardId shard_id, TransactionId id) {
+  const auto primary = shards_.find_primary(shard_id);
   return primary ? primary->get_locks().find_transaction(id) : nullptr;
 }
 
-// Returns ReceiptResponse.max_vote_timestamp.
-Task<Timestamp> wait_for_appended_votes(ShardSet& shards, const proto::ReceiptRequest& request) {
-  EventLoop& loop = shards.get_environment().loop;
+// Returns Receipt.max_vote_timestamp, or 0 if there is no receipt.
+Task<Timestamp> ReceiptExchange::wait_for_appended_votes(const proto::PrepareRequest& request) {
   Timestamp max_timestamp = 0;
   for (const ShardId shard_id : request.shard_ids()) {
-    const ShardTransactionPointer voter = find_voter(shards, shard_id, request.transaction_id());
+    const ShardTransactionPointer voter = find_voter(shard_id, request.transaction_id());
     if (!voter) co_return 0;
     if (voter->commit.is_active())
-      co_await voter->progress.wait_for_notification(loop, loop.get_time() + kReceiptTimeout);
+      co_await voter->progress.wait_for_notification(loop_, loop_.get_time() + kReceiptTimeout);
     if (!voter->commit.has_commit_vote() || voter->commit.has_ended() ||
         !voter->dependencies.are_predecessors_visible()) {
       co_return 0;
@@ -31,33 +47,57 @@ Task<Timestamp> wait_for_appended_votes(ShardSet& shards, const proto::ReceiptRe
   co_return max_timestamp;
 }
 
-Task<> send_receipt(RpcNode& rpc_node, ShardSet& shards, proto::ReceiptRequest request,
-                    RpcCaller caller) {
-  proto::ReceiptResponse receipt;
-  receipt.set_max_vote_timestamp(co_await wait_for_appended_votes(shards, request));
-  shards.get_environment().report_acknowledgement_delay(receipt, receipt.max_vote_timestamp());
-  rpc_node.send_response(caller, receipt);
+Task<> ReceiptExchange::send_receipt(proto::PrepareRequest request) {
+  proto::Receipt receipt;
+  receipt.set_max_vote_timestamp(co_await wait_for_appended_votes(request));
+  if (receipt.max_vote_timestamp() == 0) co_return;
+  shards_.get_environment().report_acknowledgement_delay(receipt, receipt.max_vote_timestamp());
+  receipt.set_transaction_id(request.transaction_id());
+  receipt.set_voter_count(request.participant_shard_ids_size() + 1);
+  for (const ShardId shard_id : request.shard_ids())
+    receipt.set_voter_mask(receipt.voter_mask() | get_voter_bit(request, shard_id));
+  PeerGroups<proto::Receipt> remote_receipts;
+  proto::Receipt local_receipt = receipt;
+  for (const ShardId shard_id : request.receipt_shard_ids()) {
+    proto::Receipt& copy =
+        shards_.find_primary(shard_id)
+            ? local_receipt
+            : remote_receipts.open_group(cluster_view_.get_primary_peer(shard_id));
+    copy.add_shard_ids(shard_id);
+  }
+  for (auto& [peer, remote_receipt] : remote_receipts.get_groups()) {
+    remote_receipt.MergeFrom(receipt);
+    if (request.holds_hot_lock()) loop_.expedite_next_message();
+    peer->send_message(remote_receipt);
+  }
+  handle_receipt(local_receipt);
 }
 
-}  // namespace
+void ReceiptExchange::handle_receipt(const proto::Receipt& receipt) {
+  const TimePoint release_time =
+      loop_.get_time() + add_delay_margin(Duration(receipt.acknowledgement_delay_nanoseconds()));
+  for (const ShardId shard_id : receipt.shard_ids()) {
+    const ShardTransactionPointer voter = find_voter(shard_id, receipt.transaction_id());
+    if (!voter) continue;
+    ReceivedReceipts& received = voter->dependencies.receipts;
+    received.voter_mask |= receipt.voter_mask();
+    received.max_timestamp = std::max(received.max_timestamp, receipt.max_vote_timestamp());
+    received.release_time = std::max(received.release_time, release_time);
+    if (std::cmp_less(std::popcount(received.voter_mask), receipt.voter_count())) continue;
+    // The votes of its successors must be above its commit.
+    shards_.get_environment().clock.observe_timestamp(
+        compute_commit_timestamp(received.max_timestamp));
+    mark_commit_visible(*voter, received.release_time);
+  }
+}
 
-void register_receipt_handlers(RpcNode& rpc_node, ShardSet& shards) {
-  rpc_node.register_handler<proto::ReceiptRequest>(
-      [&](proto::ReceiptRequest request, RpcCaller caller) {
-        rpc_node.get_loop().spawn_task(send_receipt(rpc_node, shards, std::move(request), caller));
-      });
-  rpc_node.register_handler<proto::ReleaseRequest>(
-      [&](const proto::ReleaseRequest& request, RpcCaller /*caller*/) {
-        // The votes of its successors must be above its commit.
-        shards.get_environment().clock.observe_timestamp(request.commit_timestamp());
-        const TimePoint visibility_time =
-            rpc_node.get_loop().get_time() +
-            add_delay_margin(Duration(request.acknowledgement_delay_nanoseconds()));
-        for (const ShardId shard_id : request.shard_ids()) {
-          if (const auto voter = find_voter(shards, shard_id, request.transaction_id()))
-            mark_commit_visible(*voter, visibility_time);
-        }
-      });
+void request_receipts_of_holder(RpcNode& rpc_node, ShardId shard_id, const RowEntry& row) {
+  const ShardTransaction* holder = row.lock.find_holder(get_mode_bit(kNoKeyUpdateLock));
+  if (holder == nullptr || !holder->commit.is_active()) return;
+  proto::ReceiptRequest request;
+  request.set_transaction_id(holder->id);
+  request.set_shard_id(shard_id);
+  rpc_node.send_to_connection(holder->connection_id, request);
 }
 
 }  // namespace tessera

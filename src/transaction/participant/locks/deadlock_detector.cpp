@@ -11,6 +11,9 @@ using Member = proto::DeadlockProbe::Member;
 constexpr uint64_t kOvertakingRank = UINT64_MAX;
 // The next best member ends the cycle by revalidating, which no client sees.
 constexpr uint64_t kRevalidatingRank = kOvertakingRank - 1;
+constexpr size_t kMinPacedBlockerCount = 32;
+// Limits the paced probes to less than a tenth of the event loop's time.
+constexpr Duration kPacedMessageInterval = 50us;
 
 // Returns the rank and the member.
 std::pair<uint64_t, const Member*> choose_victim(const proto::DeadlockProbe& cycle) {
@@ -34,6 +37,10 @@ std::pair<uint64_t, const Member*> choose_victim(const proto::DeadlockProbe& cyc
 DeadlockDetector::DeadlockDetector(RpcNode& rpc_node) : rpc_node_(rpc_node) {
   rpc_node.register_handler<proto::DeadlockProbe>(
       [this](const proto::DeadlockProbe& probe, RpcCaller /*caller*/) { handle_probe(probe); });
+}
+
+DeadlockDetector::~DeadlockDetector() {
+  if (pacing_timer_id_ != 0) rpc_node_.get_loop().cancel_timer(pacing_timer_id_);
 }
 
 void DeadlockDetector::add_waiter(LockWaiter& waiter) {
@@ -68,18 +75,64 @@ void DeadlockDetector::handle_probe(const proto::DeadlockProbe& probe) {
 }
 
 void DeadlockDetector::extend_path(proto::DeadlockProbe probe, LockWaiter& waiter) {
-  // A cycle that leaves out the initiator is found by the probes of its own members.
-  if (std::ranges::count(probe.path(), waiter.transaction.id, &Member::transaction_id) > 0) return;
+  const auto member =
+      std::ranges::find(probe.path(), waiter.transaction.id, &Member::transaction_id);
+  if (member != probe.path().end()) {
+    // A cycle that leaves out the initiator is found by the unpaced probes of its own members.
+    if (!probe.is_paced()) return;
+    probe.mutable_path()->erase(probe.path().begin(), member);
+    return confirm_cycle(std::move(probe), waiter);
+  }
   waiter.last_probe_id = probe.probe_id();
+  const TransactionList blockers = waiter.lock.find_blockers(waiter, kMinPacedBlockerCount);
+  if (blockers.size() < kMinPacedBlockerCount) {
+    send_to_blockers(std::move(probe), waiter, blockers);
+  } else {
+    enqueue_paced_probe(std::move(probe), waiter);
+  }
+}
+
+void DeadlockDetector::enqueue_paced_probe(proto::DeadlockProbe probe, const LockWaiter& waiter) {
+  if (!probe.is_paced()) {
+    probe.clear_path();
+    probe.set_is_paced(true);
+  }
+  // A wait that the probe has reached by a shorter path must not drop it as a duplicate.
+  probe.set_probe_id(rpc_node_.get_loop().generate_random());
+  const PacedProbeKey key{waiter.transaction.id, waiter.wait_id, probe.path().empty()};
+  const auto [queued, is_new] = paced_probes_.try_emplace(key);
+  if (is_new) paced_order_.push_back(key);
+  if (probe.path_size() >= queued->second.path_size()) queued->second = std::move(probe);
+  if (pacing_timer_id_ == 0) send_paced_probes();
+}
+
+void DeadlockDetector::send_paced_probes() {
+  pacing_timer_id_ = 0;
+  EventLoop& loop = rpc_node_.get_loop();
+  for (; pacing_timer_id_ == 0 && !paced_order_.empty(); paced_order_.pop_front()) {
+    auto queued = paced_probes_.extract(paced_order_.front());
+    const auto [first, last] = waiters_.equal_range(queued.key().transaction_id);
+    const auto entry = std::find_if(first, last, [&](const auto& candidate) {
+      return candidate.second->wait_id == queued.key().wait_id && candidate.second->is_linked();
+    });
+    if (entry == last) continue;
+    const LockWaiter& waiter = *entry->second;
+    const TransactionList blockers = waiter.lock.find_blockers(waiter);
+    const Duration delay = kPacedMessageInterval * std::ssize(blockers);
+    pacing_timer_id_ = loop.start_timer(loop.get_time() + delay, [this] { send_paced_probes(); });
+    send_to_blockers(std::move(queued.mapped()), waiter, blockers);
+  }
+}
+
+void DeadlockDetector::send_to_blockers(proto::DeadlockProbe probe, const LockWaiter& waiter,
+                                        const TransactionList& blockers) {
   Member& member = *probe.add_path();
   member.set_transaction_id(waiter.transaction.id);
   member.set_wait_id(waiter.wait_id);
   member.set_victim_rank(waiter.lock.can_overtake(waiter) ? kOvertakingRank : waiter.victim_rank);
   member.set_is_revalidation(waiter.is_revalidation);
   member.set_can_revalidate(waiter.can_revalidate);
-  for (const ShardTransaction* blocker : waiter.lock.find_blockers(waiter)) {
-    forward_probe(probe, *blocker);
-  }
+  for (const ShardTransaction* blocker : blockers) forward_probe(probe, *blocker);
 }
 
 void DeadlockDetector::confirm_cycle(proto::DeadlockProbe probe, LockWaiter& waiter) {

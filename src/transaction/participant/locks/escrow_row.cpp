@@ -43,10 +43,14 @@ bool EscrowRow::add_pending_increment(TransactionId id, uint32_t command_id,
   Reservation& reservation = reservations_[id];
   Increment total = reservation.steps.empty() ? Increment() : reservation.steps.back().total;
   if (!accumulate_increment(total, increment)) return false;
+  add_step(reservation, command_id, std::move(total));
+  return true;
+}
+
+void EscrowRow::add_step(Reservation& reservation, uint32_t command_id, Increment total) {
   extend_bound(lowest_, reservation.lowest_total, total, -1);
   extend_bound(highest_, reservation.highest_total, total, 1);
   reservation.steps.push_back({command_id, std::move(total)});
-  return true;
 }
 
 const Increment* EscrowRow::find_total_before(TransactionId id, uint32_t command_id) const {
@@ -69,6 +73,23 @@ void EscrowRow::encode_increment(TransactionId id, proto::RowWrite& write) const
   write.set_is_lock_only(false);
   encode_row(logged_, *write.mutable_value());
   encode_row(own->second.steps.back().total, *write.mutable_increment());
+}
+
+void EscrowRow::save_increments(TransactionId id, proto::MigratedTransaction::Escrow& saved) const {
+  encode_row(committed_, *saved.mutable_committed_row());
+  encode_row(missing_values_, *saved.mutable_missing_values());
+  for (const Reservation::Step& step : reservations_.at(id).steps) {
+    auto& saved_step = *saved.add_steps();
+    saved_step.set_command_id(step.command_id);
+    encode_row(step.total, *saved_step.mutable_total());
+  }
+}
+
+void EscrowRow::restore_increments(TransactionId id,
+                                   const proto::MigratedTransaction::Escrow& saved) {
+  missing_values_ = decode_row(saved.missing_values());
+  for (const auto& step : saved.steps())
+    add_step(reservations_[id], step.command_id(), decode_row(step.total()));
 }
 
 void EscrowRow::record_commit(TransactionId id) {

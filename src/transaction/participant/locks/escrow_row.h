@@ -50,6 +50,10 @@ class EscrowRow {
   // Adds the total of `id`, if it has one, to `write`.
   void encode_increment(TransactionId id, proto::RowWrite& write) const;
 
+  // For a migration, during which no increment of the row commits. `id` has an increment.
+  void save_increments(TransactionId id, proto::MigratedTransaction::Escrow& saved) const;
+  void restore_increments(TransactionId id, const proto::MigratedTransaction::Escrow& saved);
+
   // Call it just before appending the entry that commits the increments of `id`.
   void record_commit(TransactionId id);
   // Ends the increments of `id`, which have aborted unless record_commit was called.
@@ -74,6 +78,7 @@ class EscrowRow {
     bool is_committed = false;
   };
 
+  void add_step(Reservation& reservation, uint32_t command_id, Increment total);
   void wake_waiters();
 
   Row missing_values_;

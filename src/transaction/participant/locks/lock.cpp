@@ -39,6 +39,8 @@ bool conflicts_with_holder(AnyLockMode mode, const Lock::Holder& holder) {
 
 }  // namespace
 
+bool Lock::is_hot() const { return wait_count_ == kHotLockWaitCount; }
+
 LockModes Lock::get_modes(const ShardTransaction& transaction) const {
   const auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
   return holder == holders_.end() ? 0 : holder->modes;
@@ -120,7 +122,7 @@ bool Lock::restore_holder(ShardTransaction& transaction, LockModes modes) {
 // A waiter that holds locks delays their queues too, and is what deadlocks consist of.
 Lock::Waiters::iterator Lock::find_queue_position(const LockWaiter& waiter) {
   if (waiter.is_upgrade) return std::ranges::find(waiters_, false, &LockWaiter::is_upgrade);
-  if (!waiter.holds_other_locks || wait_count_ < kHotLockWaitCount) return waiters_.end();
+  if (!waiter.holds_other_locks || !is_hot()) return waiters_.end();
   const auto overtaken = std::ranges::find_if(waiters_, [this](const LockWaiter& other) {
     return !other.holds_other_locks && other.overtaken_count < kMaxOvertakenCount &&
            !is_held_by(other.transaction);
@@ -133,7 +135,7 @@ void Lock::enqueue_waiter(LockWaiter& waiter) {
   waiter.is_upgrade =
       is_upgrade(waiter.transaction, waiter.mode) || try_overtake_as_holder(waiter.transaction);
   waiters_.insert(find_queue_position(waiter), waiter);
-  if (wait_count_ < kHotLockWaitCount) ++wait_count_;
+  if (!is_hot()) ++wait_count_;
   queued_modes_ |= get_mode_bit(waiter.mode);
   // It can have overtaken the only requests that it conflicts with.
   if (waiter.holds_other_locks && !has_conflicting_holder(waiter.transaction, waiter.mode))
@@ -232,12 +234,13 @@ void Lock::grant_waiters() {
   queued_modes_ = remaining_modes;
 }
 
-TransactionList Lock::find_blockers(const LockWaiter& waiter) const {
+TransactionList Lock::find_blockers(const LockWaiter& waiter, size_t max_count) const {
   TransactionList blockers;
   for (const Holder& holder : holders_) {
     if (conflicts_with_holder(waiter.mode, holder) &&
         !is_same_owner(waiter.transaction, *holder.transaction)) {
       blockers.push_back(holder.transaction);
+      if (blockers.size() == max_count) break;
     }
   }
   if (!blockers.empty()) return blockers;

@@ -114,6 +114,8 @@ class Lock {
   void record_other_locker(const ShardTransaction& locker);
   // A lock without holders has no waiters either.
   [[nodiscard]] bool is_free() const { return holders_.empty(); }
+  // Whether many requests have queued since the lock was last free.
+  [[nodiscard]] bool is_hot() const;
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
   // Whether at least `count` transactions wait for a row lock or hold it in escrow mode.
   [[nodiscard]] bool has_contenders(size_t count) const;
@@ -122,7 +124,8 @@ class Lock {
   [[nodiscard]] ShardTransaction* find_holder(LockModes modes) const;
   // Returns transactions that `waiter` cannot proceed without. If there is a deadlock, following
   // these edges finds it; the rest of the queue is left out, so that long queues cost nothing.
-  [[nodiscard]] TransactionList find_blockers(const LockWaiter& waiter) const;
+  [[nodiscard]] TransactionList find_blockers(const LockWaiter& waiter,
+                                              size_t max_count = SIZE_MAX) const;
 
  private:
   [[nodiscard]] bool is_same_owner(const ShardTransaction& left,

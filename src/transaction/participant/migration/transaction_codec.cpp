@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "transaction/participant/state/row_write_codec.h"
+#include "types/row_codec.h"
 
 namespace tessera {
 namespace {
@@ -13,16 +14,35 @@ using SavedTransaction = proto::MigratedTransaction;
 // The indexes of a transaction's row locks, followed by those of its relation locks.
 using LockIndexes = absl::flat_hash_map<const Lock*, uint32_t>;
 
-// Bounds the time for which encoding or restoring one transaction blocks the event loop.
-constexpr size_t kMaxMemorySize = size_t{8} << 20;
+bool has_increment(const RowEntry& entry, const ShardTransaction& transaction) {
+  return entry.escrow && entry.escrow->has_increment(transaction.id);
+}
+
+void encode_spill(const TransactionSpill& spill, SavedTransaction::Spill& saved) {
+  saved.set_id(spill.id);
+  spill.undone_levels.save_levels(*saved.mutable_undone_levels());
+  saved.set_max_level(spill.max_level);
+  saved.set_kept_memory_size(spill.kept_memory_size);
+}
+
+std::unique_ptr<TransactionSpill> decode_spill(const SavedTransaction::Spill& saved) {
+  return std::make_unique<TransactionSpill>(
+      TransactionSpill{.id = saved.id(),
+                       .undone_levels = UndoneLevels(saved.undone_levels()),
+                       .max_level = saved.max_level(),
+                       .kept_memory_size = saved.kept_memory_size()});
+}
 
 void encode_totals(const WriteSet::Totals& totals, SavedTransaction::WriteTotals& saved) {
   saved.set_byte_count(totals.byte_count);
   saved.set_has_changes(totals.has_changes);
+  saved.set_has_increments(totals.has_increments);
 }
 
 WriteSet::Totals decode_totals(const SavedTransaction::WriteTotals& saved) {
-  return {.byte_count = saved.byte_count(), .has_changes = saved.has_changes()};
+  return {.byte_count = saved.byte_count(),
+          .has_changes = saved.has_changes(),
+          .has_increments = saved.has_increments()};
 }
 
 void encode_relation_lock(const LockSet::RelationLock& held, proto::RelationLock& saved) {
@@ -46,6 +66,10 @@ LockIndexes encode_locks(const ShardTransaction& transaction, SavedTransaction& 
     saved_row.set_lock_modes(entry.lock.get_modes(transaction));
     encode_locker_state(entry.lock.get_locker_state(transaction),
                         *saved_row.mutable_locker_state());
+    if (has_increment(entry, transaction))
+      entry.escrow->save_increments(transaction.id, *saved_row.mutable_escrow());
+    if (const auto& spill = transaction.spill; spill && spill->resident_rows.contains(&entry))
+      *saved_row.mutable_spill_grants()->mutable_grants() = spill->resident_rows.at(&entry);
     if (!entry.is_writer(transaction)) continue;
     saved_row.set_prior_deletion(static_cast<uint32_t>(entry.prior_deletion));
     for (const RowEntry::Write& write : entry.writes) encode_write(write, *saved_row.add_writes());
@@ -71,6 +95,13 @@ std::vector<Lock*> restore_locks(const SavedTransaction& saved, ShardTransaction
     transaction.locks.rows.push_back(row);
     held_locks.emplace_back(&entry.lock)->add_holder(transaction, saved_row.lock_modes());
     entry.lock.get_locker_state(transaction) = decode_locker_state(saved_row.locker_state());
+    if (saved_row.has_escrow()) {
+      if (!entry.escrow)
+        entry.escrow = std::make_unique<EscrowRow>(decode_row(saved_row.escrow().committed_row()));
+      entry.escrow->restore_increments(transaction.id, saved_row.escrow());
+    }
+    if (saved_row.has_spill_grants())
+      transaction.spill->resident_rows[&entry] = saved_row.spill_grants().grants();
     if (!entry.is_writer(transaction)) continue;
     entry.prior_deletion = static_cast<RowEntry::Deletion>(saved_row.prior_deletion());
     for (const auto& write : saved_row.writes()) entry.writes.push_back(decode_write(write));
@@ -168,13 +199,19 @@ void restore_write_set(const SavedTransaction& saved, WriteSet& writes) {
 bool is_encodable(const ShardTransaction& transaction) {
   const auto is_plain_row = [&](const RowTable::iterator& row) {
     const RowEntry& entry = row->second;
+    // A prepared increment could still commit after the row has been encoded.
+    const auto is_open = [](const Lock::Holder& holder) {
+      return holder.transaction->commit.is_active();
+    };
     return entry.provisional_versions.empty() &&
-           (!entry.escrow || entry.lock.get_modes(transaction) == get_mode_bit(kKeyShareLock));
+           (!has_increment(entry, transaction) ||
+            std::ranges::all_of(entry.lock.get_holders(), is_open));
   };
-  return transaction.commit.is_active() && !transaction.spill &&
-         !transaction.writes.has_increments() && !transaction.requests.has_speculative_locks &&
-         transaction.dependencies.is_empty() && !transaction.reads.is_validated &&
-         transaction.reads.ranges.empty() && transaction.get_memory_size() <= kMaxMemorySize &&
+  // The hashes are valid only in this process.
+  return transaction.commit.is_active() &&
+         (!transaction.spill || transaction.spill->shared_row_hashes.empty()) &&
+         !transaction.requests.has_speculative_locks && transaction.dependencies.is_empty() &&
+         !transaction.reads.is_validated && transaction.reads.ranges.empty() &&
          std::ranges::all_of(transaction.locks.rows, is_plain_row);
 }
 
@@ -185,6 +222,7 @@ bool try_encode_transaction(const ShardTransaction& transaction, SavedTransactio
   saved.set_has_explicit_lock(transaction.locks.has_explicit_lock);
   saved.set_is_internal(transaction.locks.is_internal);
   encode_write_set(transaction.writes, saved);
+  if (transaction.spill) encode_spill(*transaction.spill, *saved.mutable_spill());
   const LockIndexes indexes = encode_locks(transaction, saved);
   const LockSet::TentativeLock& tentative_lock = transaction.locks.tentative_lock;
   if (const auto index = indexes.find(tentative_lock.lock); index != indexes.end()) {
@@ -205,6 +243,7 @@ void restore_transaction(const SavedTransaction& saved, ConnectionId connection_
   transaction.locks.has_explicit_lock = saved.has_explicit_lock();
   transaction.locks.is_internal = saved.is_internal();
   restore_write_set(saved, transaction.writes);
+  if (saved.has_spill()) transaction.spill = decode_spill(saved.spill());
   const std::vector<Lock*> held_locks = restore_locks(saved, transaction, locks);
   if (saved.has_tentative_lock()) {
     transaction.locks.tentative_lock = {held_locks.at(saved.tentative_lock().index()),

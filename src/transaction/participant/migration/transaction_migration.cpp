@@ -16,6 +16,8 @@ constexpr ConnectionId kUnadoptedConnectionId = std::numeric_limits<ConnectionId
 // The sum of ShardTransaction::get_memory_size, and the size of the log entry.
 constexpr size_t kMaxTotalMemorySize = size_t{32} << 20;
 constexpr size_t kMaxEntrySize = size_t{8} << 20;
+// Covers the time in which a large write keeps the target from being current.
+constexpr Duration kDemandDuration = 10s;
 
 bool is_unadopted(const ShardTransaction& transaction) {
   return transaction.connection_id == kUnadoptedConnectionId && !transaction.commit.has_ended();
@@ -30,9 +32,29 @@ bool TransactionMigration::can_migrate(const ShardTransaction& transaction) cons
   return !is_unadopted(transaction) && !primary_.get_change_trackers().contains(transaction.id) &&
          std::ranges::all_of(transaction.requests.contexts,
                              [](const RequestContext* context) {
-                               return is_watch(context) || context->is_interruptible();
+                               return is_watch(context) || !context->is_waiting() ||
+                                      context->is_interruptible();
                              }) &&
+         transaction.get_memory_size() <
+             primary_.get_environment().spill_options.migration_memory_size &&
          is_encodable(transaction);
+}
+
+std::optional<TimePoint> TransactionMigration::find_obstacle_start(
+    const ShardTransaction& transaction) const {
+  if (!can_migrate(transaction)) return transaction.start_time;
+  for (const RequestContext* context : transaction.requests.contexts) {
+    if (!is_watch(context) && !context->is_waiting()) return context->get_start_time();
+  }
+  return std::nullopt;
+}
+
+void TransactionMigration::record_demand() {
+  demand_expiry_time_ = primary_.get_environment().loop.get_time() + kDemandDuration;
+}
+
+bool TransactionMigration::is_in_demand() const {
+  return primary_.get_environment().loop.get_time() < demand_expiry_time_;
 }
 
 void TransactionMigration::try_log_transactions() {
@@ -49,7 +71,7 @@ void TransactionMigration::try_log_transactions() {
   for (const ShardTransactionPointer& transaction : transactions) {
     for (RequestContext* context : transaction->requests.contexts) {
       if (is_watch(context)) continue;
-      context->interrupt_wait();
+      if (context->is_waiting()) context->interrupt_wait();
       phase_ = Phase::kInterrupting;
     }
   }
@@ -87,6 +109,9 @@ void TransactionMigration::restore_transactions() {
                primary_.get_shard_id(), saved_transactions.size());
   LockTable& locks = primary_.get_locks();
   for (const proto::MigratedTransaction& saved : saved_transactions) {
+    // The previous primary has aborted the transaction since.
+    if (saved.has_spill() && primary_.get_spills().find_spill(saved.spill().id()) == nullptr)
+      continue;
     restore_transaction(saved, kUnadoptedConnectionId, primary_.get_environment().loop.get_time(),
                         locks);
     restored_transactions_.push_back(locks.find_transaction(saved.transaction_id()));

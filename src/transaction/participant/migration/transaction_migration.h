@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "transaction/participant/shard_transaction.h"
@@ -16,8 +17,13 @@ class TransactionMigration {
  public:
   explicit TransactionMigration(ShardParticipant& primary) : primary_(primary) {}
 
-  // Whether `transaction` could be logged after an interruption of its waiting requests.
-  [[nodiscard]] bool can_migrate(const ShardTransaction& transaction) const;
+  // Returns the start of what a migration has to wait for: of `transaction` itself if it cannot be
+  // logged, or else of its oldest running request.
+  [[nodiscard]] std::optional<TimePoint> find_obstacle_start(
+      const ShardTransaction& transaction) const;
+  // A cutover would like to migrate, so large transactions should spill.
+  void record_demand();
+  [[nodiscard]] bool is_in_demand() const;
   // Logs the open transactions if all of them can migrate. It can take several calls.
   void try_log_transactions();
   // Continues the transactions on this primary, once the log no longer lists them.
@@ -37,11 +43,15 @@ class TransactionMigration {
  private:
   enum class Phase : uint8_t { kRunning, kInterrupting, kLogged, kResuming };
 
+  // Whether `transaction` could be logged once its running requests have ended, and its waiting
+  // ones have been interrupted.
+  [[nodiscard]] bool can_migrate(const ShardTransaction& transaction) const;
   bool try_append_entry(const std::vector<ShardTransactionPointer>& transactions);
   Task<> clear_logged_transactions();
 
   ShardParticipant& primary_;
   Phase phase_ = Phase::kRunning;
+  TimePoint demand_expiry_time_ = TimePoint::min();
   // The restored transactions, until kAdoptionTimeout has passed.
   std::vector<ShardTransactionPointer> restored_transactions_;
 };

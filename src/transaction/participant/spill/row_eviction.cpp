@@ -83,6 +83,39 @@ bool RowEviction::can_evict(const RowTable::value_type& row) const {
          count_written_bytes(transaction_, row) <= kMaxRowSize;
 }
 
+bool RowEviction::try_encode_pending_row(size_t row_index, proto::SpillBatch& batch) const {
+  auto& [row_id, entry] = *transaction_.locks.rows[row_index];
+  const TransactionSpill& spill = *transaction_.spill;
+  // These exclude a key that the spill has had before.
+  if (!spill.undone_levels.is_empty() || spill.resident_rows.contains(&entry)) return false;
+  // Dropping a spill frees its space at once, and a purge first needs more.
+  if (primary_.get_environment().store.is_disk_space_low()) return false;
+  if (row_id.first < kFirstUserRelationId ||
+      entry.prior_deletion != RowEntry::Deletion::kBeforeSnapshot ||
+      entry.lock.get_modes(transaction_) != get_mode_bit(kNoKeyUpdateLock) ||
+      entry.writes.size() != 1 || !entry.successors.empty() ||
+      entry.tentative_grant.granted_modes != 0 || upgrades_.contains(&entry.lock) ||
+      speculative_locks_.contains(&entry.lock) ||
+      entry.lock.get_locker_state(transaction_).has_explicit_lock()) {
+    return false;
+  }
+  const RowEntry::Write& write = entry.writes.front();
+  const uint32_t level = find_level(transaction_, &UndoLog::Mark::row_count, row_index);
+  if (!write.value || write.snapshot_value || write.predecessor_key || write.has_update_lock ||
+      write.locks_prior_version ||
+      find_level(transaction_, &UndoLog::Mark::savepoint_id, write.command_id) != level) {
+    return false;
+  }
+  proto::RowWrite& row = *batch.add_pending_rows();
+  row.set_relation_id(row_id.first);
+  row.set_key(row_id.second);
+  row.set_value(*write.value);
+  row.set_kind(static_cast<uint32_t>(write.kind));
+  row.set_command_id(write.command_id);
+  row.set_level(level);
+  return true;
+}
+
 void RowEviction::encode_row(size_t row_index, proto::SpilledRow& spilled_row) const {
   auto& [row_id, entry] = *transaction_.locks.rows[row_index];
   const TransactionSpill& spill = *transaction_.spill;
@@ -137,6 +170,8 @@ size_t RowEviction::append_batch() {
   entry.set_kind(proto::ShardEntry::SPILL);
   entry.set_transaction_id(transaction_.id);
   entry.set_timestamp(environment.clock.generate_timestamp());
+  // For a purge.
+  environment.clock.observe_timestamp(entry.timestamp() + 1);
   entry.mutable_spill()->set_spill_id(transaction_.spill->id);
   proto::SpilledRow spilled_row;
   size_t byte_count = sizeof(SpillId);
@@ -145,15 +180,19 @@ size_t RowEviction::append_batch() {
        ++row_index_) {
     if (!can_evict(*rows[row_index_])) continue;
     const auto& [row_id, row] = *rows[row_index_];
+    logged_locks_.insert(&row.lock);
+    ++row_count;
+    if (try_encode_pending_row(row_index_, *entry.mutable_spill())) {
+      byte_count += row_id.second.size() + row.writes.front().count_bytes();
+      continue;
+    }
     encode_row(row_index_, spilled_row);
     proto::RowWrite& write = *entry.mutable_spill()->add_rows();
     write.set_relation_id(row_id.first);
     write.set_key(row_id.second);
     write.set_is_lock_only(spilled_row.writes().empty());
     spilled_row.SerializeToString(write.mutable_value());
-    logged_locks_.insert(&row.lock);
     byte_count += write.key().size() + write.value().size();
-    ++row_count;
   }
   last_index_ = primary_.append_bulk_entry(entry);
   return byte_count;

@@ -30,7 +30,9 @@ class RowEviction {
   };
 
   [[nodiscard]] bool can_evict(const RowTable::value_type& row) const;
-  // `row_index` is its index in the transaction's LockSet.
+  // In these two, `row_index` is the row's index in the transaction's LockSet.
+  // Returns false unless the row is a plain insertion, which a pending version can represent.
+  bool try_encode_pending_row(size_t row_index, proto::SpillBatch& batch) const;
   void encode_row(size_t row_index, proto::SpilledRow& spilled_row) const;
   // Moves the rows to release to the end of the LockSet, and removes them from the UndoLog.
   void detach_rows();

@@ -4,6 +4,7 @@
 #include <absl/hash/hash.h>
 
 #include "common/check.h"
+#include "transaction/participant/spill/spill_scan.h"
 #include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
@@ -59,6 +60,31 @@ Task<> restore_other_locker(RequestContext& context, const RequestTarget& target
     lock.get_locker_state(transaction).has_other_locker = true;
 }
 
+// A row of the spill's own relation includes the write of the key's pending version.
+Task<std::optional<proto::SpilledRow>> read_spilled_row(RequestContext& context,
+                                                        const RequestTarget& target, SpillId id,
+                                                        RowIdView row_id) {
+  const auto& [relation_id, key] = row_id;
+  ShardParticipant& primary = *target.primary;
+  const auto has_flag = [&](bool Spill::Relation::* flag) {
+    const Spill* spill = primary.get_spills().find_spill(id);
+    const Spill::Relation* relation = spill ? spill->find_relation(relation_id) : nullptr;
+    return relation != nullptr && relation->*flag;
+  };
+  if (has_flag(&Spill::Relation::has_spilled_rows)) {
+    const std::string spill_key = make_spill_key(relation_id, key);
+    const RowVersion version = co_await context.read_newest_version(target, id, spill_key);
+    if (version.value) co_return decode_spilled_row(*version.value);
+  }
+  if (!has_flag(&Spill::Relation::has_pending_versions) || !primary.find_spill_owner(id))
+    co_return std::nullopt;
+  const KeyRange range{.start = std::string(key), .is_single_key = true};
+  SpillScan scan = co_await scan_pending_rows(primary, id, relation_id, range, 1);
+  context.check_target(target);
+  if (scan.rows.empty()) co_return std::nullopt;
+  co_return std::move(scan.rows.front());
+}
+
 }  // namespace
 
 Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
@@ -72,7 +98,6 @@ Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
 
   const auto pin = primary.pinned_rows.insert(primary.pinned_rows.end(), row_id);
   const absl::Cleanup unpin_row = [&] { primary.pinned_rows.erase(pin); };
-  const std::string spill_key = make_spill_key(relation_id, key);
   bool is_restored = false;
   for (const SpillId id : ids) {
     const bool is_own = transaction.spill && transaction.spill->id == id;
@@ -81,12 +106,12 @@ Task<std::vector<SpilledLock>> load_spilled_row(RequestContext& context,
       return is_own && primary.get_locks().is_row_held_by(transaction, row_id);
     };
     if (is_loaded()) continue;
-    const RowVersion version = co_await context.read_newest_version(target, id, spill_key);
+    std::optional<proto::SpilledRow> found = co_await read_spilled_row(context, target, id, row_id);
     const Spill* spill = primary.get_spills().find_spill(id);
-    if (!version.value || spill == nullptr || is_loaded()) continue;
+    if (!found || spill == nullptr || is_loaded()) continue;
 
     ShardTransactionPointer owner = primary.find_spill_owner(id);
-    proto::SpilledRow row = decode_spilled_row(*version.value);
+    proto::SpilledRow& row = *found;
     remove_undone_changes(row, owner ? owner->spill->undone_levels : spill->undone_levels);
     if (row.grants().empty()) continue;
     if (is_own) {

@@ -32,7 +32,8 @@ class SpillOverlay {
 
   // The own one is last.
   [[nodiscard]] SpillSet::SpillIds list_visible_spills() const;
-  Task<> read_layer(SpillId id, size_t max_row_count);
+  // Reads the spill's pending versions, or else its other rows.
+  Task<> read_layer(SpillId id, bool is_pending, size_t max_row_count);
   // Leaves the keys from `end_key` on to the next read.
   void shorten_range(std::string_view end_key);
   [[nodiscard]] RowBuffer apply_layer(const Layer& layer, const RowBuffer& old_rows) const;
@@ -49,7 +50,11 @@ class SpillOverlay {
 Task<std::optional<std::string>> SpillOverlay::read_rows(KeyRange range, size_t max_row_count,
                                                          RowBuffer& rows) {
   range_ = std::move(range);
-  for (const SpillId id : list_visible_spills()) co_await read_layer(id, max_row_count);
+  // The store returns the pending versions of committed spills.
+  if (target_.transaction && target_.transaction->spill)
+    co_await read_layer(target_.transaction->spill->id, /*is_pending=*/true, max_row_count);
+  for (const SpillId id : list_visible_spills())
+    co_await read_layer(id, /*is_pending=*/false, max_row_count);
   RowBuffer merged_rows;
   const std::optional<std::string> remainder = co_await target_.primary->read_stored_rows(
       relation_id_, range_, context_.get_snapshot(), max_row_count, merged_rows);
@@ -73,16 +78,19 @@ SpillSet::SpillIds SpillOverlay::list_visible_spills() const {
   return ids;
 }
 
-Task<> SpillOverlay::read_layer(SpillId id, size_t max_row_count) {
+Task<> SpillOverlay::read_layer(SpillId id, bool is_pending, size_t max_row_count) {
   ShardParticipant& primary = *target_.primary;
   const Spill* spill = primary.get_spills().find_spill(id);
   std::optional<KeyRange> written_range =
       spill == nullptr ? std::nullopt : spill->find_written_range(relation_id_, range_);
   if (!written_range) co_return;
+  const Spill::Relation& relation = spill->relations.at(relation_id_);
+  if (is_pending ? !relation.has_pending_versions : !relation.has_spilled_rows) co_return;
   if (written_range->start > range_.start) co_return shorten_range(written_range->start);
 
   written_range->is_single_key = range_.is_single_key;
-  SpillScan scan = co_await scan_spill(primary, id, relation_id_, *written_range, max_row_count);
+  SpillScan scan = co_await (is_pending ? scan_pending_rows : scan_spill)(
+      primary, id, relation_id_, *written_range, max_row_count);
   context_.check_target(target_);
   spill = primary.get_spills().find_spill(id);
   if (spill == nullptr) co_return;

@@ -21,5 +21,8 @@ struct SpillScan {
 // spill has been dropped by then.
 Task<SpillScan> scan_spill(ShardParticipant& primary, SpillId id, RelationId relation_id,
                            const KeyRange& range, size_t max_row_count);
+// The same for the pending versions of a spill that has not committed.
+Task<SpillScan> scan_pending_rows(ShardParticipant& primary, SpillId id, RelationId relation_id,
+                                  const KeyRange& range, size_t max_row_count);
 
 }  // namespace tessera

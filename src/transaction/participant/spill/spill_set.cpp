@@ -1,12 +1,16 @@
 #include "transaction/participant/spill/spill_set.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "common/check.h"
 #include "transaction/participant/state/row_write_codec.h"
 
 namespace tessera {
 namespace {
+
+// After compression.
+constexpr size_t kTombstoneOverhead = 8;
 
 using Ranges = absl::btree_map<std::string, std::string>;
 
@@ -38,11 +42,16 @@ void remove_range(Ranges& ranges, const std::string& start, const std::string& e
 
 }  // namespace
 
-bool Spill::contains_key(RelationId relation_id, std::string_view key) const {
+const Spill::Relation* Spill::find_relation(RelationId relation_id) const {
   const auto relation = relations.find(relation_id);
-  if (relation == relations.end()) return false;
-  const auto range = find_range(relation->second.ranges, key);
-  return range != relation->second.ranges.end() && range->first <= key;
+  return relation == relations.end() ? nullptr : &relation->second;
+}
+
+bool Spill::contains_key(RelationId relation_id, std::string_view key) const {
+  const Relation* relation = find_relation(relation_id);
+  if (relation == nullptr) return false;
+  const auto range = find_range(relation->ranges, key);
+  return range != relation->ranges.end() && range->first <= key;
 }
 
 std::optional<KeyRange> Spill::find_written_range(RelationId relation_id,
@@ -71,9 +80,48 @@ void SpillSet::add_rows(const proto::ShardEntry& entry) {
     Spill::Relation& relation = spill.relations[row.relation_id()];
     extend_range(relation.ranges, row.key());
     relation.has_writes |= !row.is_lock_only();
+    spill.has_spilled_rows = relation.has_spilled_rows = true;
     store_->write_version({id, shard_id_}, make_spill_key(row.relation_id(), row.key()),
                           entry.timestamp(), row.value());
   }
+  // The next timestamp is reserved for a purge.
+  max_timestamp_ = std::max(max_timestamp_, entry.timestamp() + 1);
+  if (entry.spill().pending_rows().empty()) return;
+  if (!std::exchange(spill.has_pending_versions, true)) update_pending_writers();
+  for (const proto::RowWrite& row : entry.spill().pending_rows()) {
+    Spill::Relation& relation = spill.relations[row.relation_id()];
+    extend_range(relation.ranges, row.key());
+    relation.has_writes = relation.has_pending_versions = true;
+    store_->write_pending_version({row.relation_id(), shard_id_}, row.key(), entry.timestamp(),
+                                  row.value(),
+                                  {.kind = static_cast<VersionKind>(row.kind()),
+                                   .pending_tag = {id, row.command_id(), row.level()}});
+    spill.purge_size += row.key().size() + kTombstoneOverhead;
+  }
+  reserve_purge_space();
+}
+
+void SpillSet::reserve_purge_space() {
+  uint64_t byte_count = 0;
+  for (const auto& [id, spill] : spills_) byte_count += spill.purge_size;
+  store_->reserve_purge_space(shard_id_, byte_count);
+}
+
+void SpillSet::update_pending_writers() {
+  absl::erase_if(dropped_spills_, [this](const auto& entry) {
+    return entry.second.expiry_timestamp <= store_->get_garbage_collection_horizon();
+  });
+  PendingWriters writers;
+  for (const Spills* spills : {&spills_, &dropped_spills_}) {
+    for (const auto& [id, spill] : *spills) {
+      if (!spill.has_pending_versions) continue;
+      writers[id] = {spill.commit_timestamp,
+                     std::bind_front(&UndoneLevels::contains_level, spill.undone_levels),
+                     spills == &spills_ ? kMaxTimestamp : spill.expiry_timestamp};
+    }
+  }
+  store_->set_pending_writers(shard_id_, std::move(writers));
+  reserve_purge_space();
 }
 
 void SpillSet::apply_write_set(const proto::WriteSet& write_set, Timestamp commit_timestamp) {
@@ -82,7 +130,10 @@ void SpillSet::apply_write_set(const proto::WriteSet& write_set, Timestamp commi
   TESSERA_CHECK(found != spills_.end(), "shard {} has no spill {} to commit", shard_id_, id);
   Spill& spill = found->second;
   for (const proto::RowWrite& row : write_set.rows()) {
-    if (row.is_lock_only() || !spill.contains_key(row.relation_id(), row.key())) continue;
+    if (row.is_lock_only() || !spill.contains_key(row.relation_id(), row.key()) ||
+        !spill.relations.at(row.relation_id()).has_spilled_rows) {
+      continue;
+    }
     proto::SpilledRow empty_row;
     empty_row.set_key(row.key());
     store_->write_version({id, shard_id_}, make_spill_key(row.relation_id(), row.key()),
@@ -92,6 +143,13 @@ void SpillSet::apply_write_set(const proto::WriteSet& write_set, Timestamp commi
   spill.commit_timestamp = commit_timestamp;
   spill.undone_levels = UndoneLevels(write_set.undone_levels());
   absl::erase_if(spill.relations, [](const auto& entry) { return !entry.second.has_writes; });
+  if (!spill.has_pending_versions) return;
+  update_pending_writers();
+  for (const auto& [relation_id, relation] : spill.relations) {
+    if (!relation.has_pending_versions) continue;
+    for (const auto& [start, end] : relation.ranges)
+      store_->invalidate_cached_rows({relation_id, shard_id_}, {start, end});
+  }
 }
 
 void SpillSet::merge_rows(const proto::SpillBatch& batch) {
@@ -107,12 +165,30 @@ void SpillSet::merge_rows(const proto::SpillBatch& batch) {
     store_->write_version({relation_id, shard_id_}, row.key(), spill.commit_timestamp,
                           get_written_value(row), get_version_header(row));
   }
+  for (const proto::SpillBatch::PurgedVersion& version : batch.purged_versions()) {
+    store_->write_pending_version(
+        {relation_id, shard_id_}, version.key(), version.timestamp() + 1, std::nullopt,
+        {.kind = VersionKind::kInsertion, .pending_tag = {batch.spill_id()}});
+  }
+  for (const std::string& key : batch.indexed_keys())
+    store_->index_version({relation_id, shard_id_}, key, spill.commit_timestamp);
   remove_range(relation->second.ranges, batch.start_key(), batch.end_key());
   if (relation->second.ranges.empty()) spill.relations.erase(relation);
 }
 
-void SpillSet::drop_spill(SpillId id) {
-  if (spills_.erase(id) > 0) store_->drop_table({id, shard_id_});
+void SpillSet::drop_spill(const proto::SpillBatch& batch) {
+  const SpillId id = batch.spill_id();
+  const auto found = spills_.find(id);
+  if (found == spills_.end()) return;
+  Spill& spill = found->second;
+  const auto needs_purge = [](const auto& entry) { return entry.second.has_pending_versions; };
+  if (!spill.is_committed() && std::ranges::any_of(spill.relations, needs_purge)) return;
+  if (spill.has_spilled_rows) store_->drop_table({id, shard_id_});
+  spill.relations.clear();
+  spill.expiry_timestamp = batch.expiry_timestamp();
+  if (spill.has_pending_versions) dropped_spills_.emplace(id, std::move(spill));
+  spills_.erase(found);
+  update_pending_writers();
 }
 
 void SpillSet::drop_relation(RelationId relation_id) {
@@ -133,8 +209,12 @@ SpillSet::SpillIds SpillSet::list_spills(RelationId relation_id, std::string_vie
 }
 
 void SpillSet::save_state(proto::SavedShardState& state) const {
-  for (const auto& [id, spill] : spills_) {
+  state.set_max_spill_timestamp(max_timestamp_);
+  const auto save_spill = [&](SpillId id, const Spill& spill) {
     proto::SavedSpill& saved = *state.add_spills();
+    saved.set_has_pending_versions(spill.has_pending_versions);
+    saved.set_lacks_spilled_rows(!spill.has_spilled_rows);
+    saved.set_expiry_timestamp(spill.expiry_timestamp);
     saved.set_spill_id(id);
     saved.set_transaction_id(spill.transaction_id);
     saved.set_commit_timestamp(spill.commit_timestamp);
@@ -146,15 +226,26 @@ void SpillSet::save_state(proto::SavedShardState& state) const {
         range.set_start_key(start);
         range.set_end_key(end);
         range.set_has_writes(relation.has_writes);
+        range.set_has_pending_versions(relation.has_pending_versions);
+        range.set_lacks_spilled_rows(!relation.has_spilled_rows);
       }
     }
+  };
+  for (const auto& [id, spill] : spills_) save_spill(id, spill);
+  for (const auto& [id, spill] : dropped_spills_) {
+    if (spill.expiry_timestamp > store_->get_garbage_collection_horizon()) save_spill(id, spill);
   }
 }
 
 void SpillSet::restore_state(const proto::SavedShardState& state) {
   spills_.clear();
+  dropped_spills_.clear();
+  max_timestamp_ = state.max_spill_timestamp();
   for (const proto::SavedSpill& saved : state.spills()) {
-    Spill& spill = spills_[saved.spill_id()];
+    Spill& spill = (saved.expiry_timestamp() == 0 ? spills_ : dropped_spills_)[saved.spill_id()];
+    spill.has_pending_versions = saved.has_pending_versions();
+    spill.has_spilled_rows = !saved.lacks_spilled_rows();
+    spill.expiry_timestamp = saved.expiry_timestamp();
     spill.transaction_id = saved.transaction_id();
     spill.commit_timestamp = saved.commit_timestamp();
     spill.undone_levels = UndoneLevels(saved.undone_levels());
@@ -162,8 +253,11 @@ void SpillSet::restore_state(const proto::SavedShardState& state) {
       Spill::Relation& relation = spill.relations[range.relation_id()];
       relation.ranges.emplace(range.start_key(), range.end_key());
       relation.has_writes = range.has_writes();
+      relation.has_pending_versions = range.has_pending_versions();
+      relation.has_spilled_rows = !range.lacks_spilled_rows();
     }
   }
+  update_pending_writers();
 }
 
 }  // namespace tessera

@@ -85,7 +85,10 @@ bool SpillWriter::is_spill_due(const RequestTarget& target) const {
   const size_t growth = get_growth(transaction);
   // An eviction also visits the rows that cannot leave, so it must free a share of all.
   if (growth < transaction.locks.rows.size() * ShardTransaction::kRowOverhead / 8) return false;
-  return growth > context_.environment.spill_options.shard_memory_size ||
+  const SpillOptions& options = context_.environment.spill_options;
+  return growth > options.shard_memory_size ||
+         (growth > std::max(options.migration_memory_size / 2, kMinSpilledSize) &&
+          target.primary->get_migration().is_in_demand()) ||
          (growth > kMinSpilledSize && (transaction.memory_charge.is_excessive() ||
                                        (transaction.spill && growth > kRepeatedSpillSize)));
 }

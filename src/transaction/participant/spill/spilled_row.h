@@ -32,6 +32,7 @@ class UndoneLevels {
 
   // `first_level` has not been undone, and `last_level` is the highest level so far.
   void add_levels(uint32_t first_level, uint32_t last_level);
+  [[nodiscard]] bool is_empty() const { return bounds_.empty(); }
   [[nodiscard]] bool contains_level(uint32_t level) const;
   void save_levels(proto::UndoneLevels& saved) const {
     saved.mutable_bounds()->Assign(bounds_.begin(), bounds_.end());

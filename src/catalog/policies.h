@@ -1,0 +1,38 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "catalog/relation_descriptor.h"
+
+namespace tessera {
+
+inline std::array<const ViewDefinition*, 2> list_conditions(const PolicyDescriptor& policy) {
+  return {&policy.using_condition, &policy.check_condition};
+}
+
+// Returns what the query of a view, a bound body or the policies of a table read.
+inline std::vector<const ViewSource*> list_query_sources(const RelationDescriptor& entry) {
+  std::vector<const ViewSource*> sources;
+  for (const ViewSource& source : entry.get_sources()) sources.push_back(&source);
+  for (const PolicyDescriptor& policy : entry.policies) {
+    for (const ViewDefinition* condition : list_conditions(policy)) {
+      for (const ViewSource& source : condition->sources) sources.push_back(&source);
+    }
+  }
+  return sources;
+}
+
+// Returns a descriptor with which the functions for views can bind or print `condition`, which is
+// that of a policy of `table`. Its kind tells it from a view.
+inline RelationDescriptor make_condition_owner(const RelationDescriptor& table,
+                                               ViewDefinition condition) {
+  return {.name = table.name,
+          .schema = table.schema,
+          .oid = table.oid,
+          .kind = RelationKind::kTable,
+          .definition = std::move(condition),
+          .references = table.references};
+}
+
+}  // namespace tessera

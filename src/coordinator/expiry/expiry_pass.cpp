@@ -1,0 +1,198 @@
+#include "coordinator/expiry/expiry_pass.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+
+#include "catalog/row_expiry.h"
+#include "common/metrics.h"
+#include "coordinator/session/sql_session.h"
+#include "coordinator/state/session_identity.h"
+#include "pgwire/null_client.h"
+#include "sql/functions/quoting.h"
+
+namespace tessera {
+namespace {
+
+constexpr size_t kBatchRowCount = 500;
+// Limits the keys that the coordinator spools.
+constexpr size_t kMaxPassRowCount = 5'000'000;
+
+// Keeps each result row as a row constructor of literals.
+class KeyCollector final : public NullClient {
+ public:
+  void send_data_row(std::span<const WireValue> values) override {
+    const auto append_literal = [](std::string* text, const WireValue& value) {
+      *text += value ? quote_literal(*value) : "NULL";
+    };
+    rows.push_back(fmt::format("({})", absl::StrJoin(values, ", ", append_literal)));
+  }
+
+  std::vector<std::string> rows;
+};
+
+class ExpiryPass {
+ public:
+  ExpiryPass(LoopContext& loop, DescriptorPtr table)
+      : loop_(loop),
+        table_(std::move(table)),
+        table_name_(quote_identifier(table_->schema) + '.' + quote_identifier(table_->name)) {
+    const RowExpiry expiry = parse_row_expiry(*table_).value();
+    const std::string column = quote_identifier(table_->columns[expiry.column_index].name);
+    // An index can serve the first comparison. With months and days, it can hold days too early.
+    condition_ = fmt::format(
+        "{0} <= pg_catalog.now() - interval {1} AND CASE WHEN {0} <= pg_catalog.now() "
+        "THEN {0} + interval {1} <= pg_catalog.now() END",
+        column, quote_literal(expiry.age));
+    std::vector<std::string> names;
+    for (const uint32_t index : table_->primary_key)
+      names.push_back(quote_identifier(table_->columns[index].name));
+    key_columns_ = names.empty() ? "ctid" : absl::StrJoin(names, ", ");
+  }
+
+  Task<Duration> run_pass(const IdBlockClient& id_blocks) {
+    co_await open_session(id_blocks);
+    const std::vector<std::string> lock_result =
+        co_await run_query(fmt::format("SELECT WHERE pg_catalog.pg_try_advisory_lock({}, {})",
+                                       kExpiryLockKey, static_cast<int32_t>(table_->oid)));
+    if (lock_result.empty()) co_return Duration::zero();
+    const TimePoint start_time = loop_.event_loop.get_time();
+    co_await begin_transaction("ACCESS SHARE");
+    co_await run_query(fmt::format(
+        "DECLARE expired CURSOR WITH HOLD FOR SELECT {} FROM {} WHERE {} LIMIT {}; COMMIT",
+        key_columns_, table_name_, condition_, kMaxPassRowCount));
+    repeated_time_ = loop_.event_loop.get_time() - start_time;
+    while (true) {
+      const std::vector<std::string> keys =
+          co_await run_query(fmt::format("FETCH {} FROM expired", kBatchRowCount));
+      if (keys.empty()) break;
+      co_await delete_batch(keys);
+    }
+    if (failed_row_count_ > 0) {
+      spdlog::warn("could not delete {} expired rows of table {}: {}", failed_row_count_,
+                   table_name_, last_error_message_);
+    }
+    co_return repeated_time_;
+  }
+
+ private:
+  struct Login {
+    std::string database_name;
+    std::string role_name;
+
+    bool operator==(const Login&) const = default;
+  };
+
+  Task<Login> load_login() {
+    NullClient client;
+    SessionContext context(loop_, {}, client);
+    const CatalogKey key{.oid = table_->database_oid};
+    const DescriptorPtr database =
+        co_await context.catalog.find_entry(key, SessionCatalog::Source::kCatalog);
+    if (!database) throw make_changed_table_error();
+    const RoleIdentity owner = co_await load_owner_identity(context, *table_);
+    co_return Login{database->name, owner.name};
+  }
+
+  Task<> open_session(const IdBlockClient& id_blocks) {
+    const Login login = co_await load_login();
+    // The lock timeout keeps a cascade from holding a batch's locks while it waits.
+    const SessionStartup startup{.parameters = {{"user", login.role_name},
+                                                {"application_name", "row expiry"},
+                                                {"default_transaction_isolation", "read committed"},
+                                                {"default_transaction_read_only", "off"},
+                                                {"extra_float_digits", "1"},
+                                                {"lock_timeout", "100ms"},
+                                                {"statement_timeout", "0"},
+                                                {"TimeZone", "UTC"}},
+                                 .is_background = true};
+    session_ = create_sql_session(loop_, id_blocks, startup, client_);
+    co_await session_->select_database(login.database_name);
+    // A name can have passed to another database or role meanwhile.
+    if (co_await load_login() != login) throw make_changed_table_error();
+  }
+
+  Task<std::vector<std::string>> run_query(std::string text) {
+    client_.rows.clear();
+    co_await session_->execute_query(text);
+    co_return std::move(client_.rows);
+  }
+
+  [[nodiscard]] SqlError make_changed_table_error() const {
+    return {SqlState::kStalePlan, "the definition of table {} has changed", table_name_};
+  }
+
+  // The lock on the name precedes the check, so no statement reads another relation of that name,
+  // and no row is deleted under an outdated definition.
+  Task<> begin_transaction(std::string_view lock_mode) {
+    co_await run_query(fmt::format("BEGIN; LOCK TABLE {} IN {} MODE", table_name_, lock_mode));
+    const DescriptorPtr current = decode_catalog_row(co_await read_current_entry());
+    if (!current || *current != *table_) throw make_changed_table_error();
+  }
+
+  Task<> delete_rows(std::span<const std::string> keys) {
+    const std::vector<std::string> locked_keys = co_await run_query(
+        fmt::format("SELECT {0} FROM {1} WHERE ({0}) IN ({2}) AND {3} FOR UPDATE SKIP LOCKED",
+                    key_columns_, table_name_, absl::StrJoin(keys, ", "), condition_));
+    if (!locked_keys.empty()) {
+      co_await run_query(fmt::format("DELETE FROM {} WHERE ({}) IN ({}) AND {}", table_name_,
+                                     key_columns_, absl::StrJoin(locked_keys, ", "), condition_));
+    }
+    co_await run_query("COMMIT");
+    static auto& counter =
+        get_counter("tessera_expired_rows_total", "Rows that row expiry has deleted");
+    counter.Increment(static_cast<double>(locked_keys.size()));
+  }
+
+  Task<std::optional<Row>> read_current_entry() {
+    NullClient client;
+    SessionContext context(loop_, {}, client);
+    co_return co_await context.transaction.run_plan_separately(
+        loop_.catalog_plans.select_object, make_key_parameters(get_oid_key(*table_)));
+  }
+
+  // Halves a batch that fails, so that one row cannot keep the others. It sleeps half of the time.
+  Task<> delete_batch(std::span<const std::string> keys) {
+    const TimePoint start_time = loop_.event_loop.get_time();
+    co_await begin_transaction("SHARE UPDATE EXCLUSIVE");
+    bool has_failed = false;
+    try {
+      co_await delete_rows(keys);
+    } catch (const SqlError& error) {
+      has_failed = true;
+      last_error_message_ = error.message;
+      session_->fail_transaction();
+    }
+    if (has_failed) co_await run_query("ROLLBACK");
+    const Duration duration = loop_.event_loop.get_time() - start_time;
+    co_await loop_.event_loop.sleep_for(duration);
+    if (!has_failed) co_return;
+    repeated_time_ += duration;
+    if (keys.size() == 1) {
+      ++failed_row_count_;
+      co_return;
+    }
+    co_await delete_batch(keys.first(keys.size() / 2));
+    co_await delete_batch(keys.subspan(keys.size() / 2));
+  }
+
+  LoopContext& loop_;
+  const DescriptorPtr table_;
+  const std::string table_name_;
+  std::string condition_;
+  std::string key_columns_;
+  KeyCollector client_;
+  std::unique_ptr<Session> session_;
+  Duration repeated_time_{};
+  size_t failed_row_count_ = 0;
+  std::string last_error_message_;
+};
+
+}  // namespace
+
+Task<Duration> delete_expired_rows(LoopContext& loop, const IdBlockClient& id_blocks,
+                                   DescriptorPtr table) {
+  ExpiryPass pass(loop, std::move(table));
+  co_return co_await pass.run_pass(id_blocks);
+}
+
+}  // namespace tessera

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "coordinator/commands/ddl/dependencies.h"
+#include "coordinator/state/session_context.h"
+#include "sql/parser/ast_schema_change.h"
+#include "sql/plan/evaluator.h"
+
+// The column lists and row filters of publications.
+namespace tessera {
+
+Task<PublishedSubset> bind_published_subset(SessionContext& session,
+                                            const ast::PublishedTable& syntax,
+                                            const RelationDescriptor& table);
+
+// Removes `table` from the publications that use its column `index`, which is called `object`.
+Task<> drop_column_publications(SessionContext& session, const RelationDescriptor& table,
+                                uint32_t index, const std::string& object, DropCascade& cascade);
+// Throws 0A000 if a row filter uses the column, whose type is about to change.
+Task<> reject_filtered_column(SessionContext& session, const RelationDescriptor& table,
+                              uint32_t index);
+
+// `text` is a PublishedSubset::row_filter of `table`.
+ExpressionPtr bind_stored_filter(const SessionContext& session, const RelationDescriptor& table,
+                                 const std::string& text);
+
+}  // namespace tessera

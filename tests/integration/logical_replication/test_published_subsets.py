@@ -1,0 +1,84 @@
+"""The column lists and row filters of publications."""
+
+import pytest
+from psycopg import sql
+
+from harness.concurrency import wait_until
+from harness.postgres_server import run_postgres_server
+from harness.programs import run_program
+from harness.promises import check_equal
+from harness.session import Session
+from integration.logical_replication.consumer import Consumer
+
+TABLE = "CREATE TABLE items (id int PRIMARY KEY, amount int, secret text)"
+
+
+@pytest.fixture(name="session")
+def create_table(database):
+    database.session_type = Session
+    session = database.open_session()
+    session.run_query(f"{TABLE}; SELECT create_distributed_table('items', 'id')")
+    return session
+
+
+def test_subset_commands(check_sql_case):
+    """They have PostgreSQL's catalogs and errors."""
+    check_sql_case()
+
+
+def test_streamed_subset(database, session):
+    session.run_query("CREATE PUBLICATION changes FOR TABLE items (id, amount) WHERE (amount > 0)")
+    consumer = Consumer(database)
+    consumer.create_slot()
+    consumer.start_stream()
+    alteration = "ALTER PUBLICATION changes SET TABLE items (amount) WHERE (secret = 'b')"
+    check_equal(session.try_query(f"INSERT INTO items VALUES (9); {alteration}").sqlstate, "0A000")
+    cases = {
+        "INSERT INTO items VALUES (1, 1, 'a'), (2, 0, 'b'), (3, NULL, '')": [("I", ("1", "1"))],
+        "UPDATE items SET amount = 2 * amount": [("U", ("1", "2"))],
+        "UPDATE items SET amount = 0": [("D", ("1", None))],
+        "ALTER TABLE items RENAME amount TO n; UPDATE items SET n = 5 WHERE id = 2":
+            [("I", ("2", "5"))],
+        "ALTER TABLE items ADD r float DEFAULT random(); DELETE FROM items WHERE id > 1":
+            [("D", ("2", None))],
+        f"{alteration.replace('amount', 'n')}; INSERT INTO items VALUES (4, 4, 'b'), (5, 5, 'a')":
+            [("I", ("4",))],
+        "UPDATE items SET n = 6": [("U", ("4",), ("6",))],
+        "TRUNCATE items": [("T",)],
+        "INSERT INTO items VALUES (7, 7, 'b'), (8, 8, 'a')": [("I", ("7",))],
+    }
+    for statement, expected_changes in cases.items():
+        session.run_query(statement)
+        changes = [(action, *rows) for action, _, *rows in consumer.read_transaction()]
+        check_equal(changes, expected_changes)
+    consumer.connection.close()
+
+
+def test_postgres_subscribes_to_restored_subsets(database, session):
+    """It copies and receives the rows that satisfy either filter."""
+    session.run_query("""INSERT INTO items SELECT g, g, 'a' FROM generate_series(1, 5) AS g;
+        CREATE PUBLICATION low FOR TABLE items (id, amount) WHERE (amount < 2);
+        CREATE PUBLICATION high FOR TABLE items (amount, id) WHERE (amount::text IN ('5', '6'))""")
+    restored = database.create_database()
+    restored.run_script(run_program("pg_dump", environment=database.get_tool_environment()).stdout)
+    with run_postgres_server() as server, server.open_connection() as subscriber:
+        def wait_for_ids(*ids):
+            query = "SELECT id, secret FROM items ORDER BY id"
+            wait_until(lambda: subscriber.execute(query).fetchall() == [(id, None) for id in ids])
+
+        command = "CREATE SUBSCRIPTION subsets CONNECTION {} PUBLICATION low, high"
+        subscriber.execute(TABLE)
+        subscriber.execute(sql.SQL(command).format(restored.get_conninfo()))
+        wait_for_ids(1, 5)
+        restored.run_script("UPDATE items SET amount = amount + 1")
+        wait_for_ids(4, 5)
+        subscriber.execute("DROP SUBSCRIPTION subsets")
+
+
+def test_drop_owned_drops_publication(database, session):
+    """It keeps another role's table of the same name."""
+    role = database.database_name
+    session.run_query(f"""CREATE ROLE {role}; CREATE PUBLICATION items;
+        ALTER PUBLICATION items OWNER TO {role}; DROP OWNED BY {role}""")
+    query = "SELECT 1 FROM pg_publication UNION ALL SELECT 2 FROM items"
+    check_equal(session.run_query(query), [])

@@ -1,0 +1,24 @@
+-- Functions, casts and roles that the migrations and introspection of applications use.
+CREATE TYPE "PaymentState" AS ENUM ('open', 'paid');
+CREATE DOMAIN positive_cents AS int CHECK (VALUE > 0);
+CREATE TABLE cast_payments (id int PRIMARY KEY, label text, state "PaymentState");
+INSERT INTO cast_payments VALUES (1, 'paid', "PaymentState"('open'));
+UPDATE cast_payments SET state = public."PaymentState"(label) RETURNING "PaymentState"(state), positive_cents(id);
+SELECT positive_cents(0);
+SELECT "PaymentState"('missing');
+CREATE VIEW plain_payments AS SELECT id, id + 1 AS next_id FROM cast_payments;
+CREATE VIEW computed_payments AS SELECT id + 1 AS next_id FROM cast_payments;
+CREATE VIEW counted_payments AS SELECT count(*) FROM cast_payments;
+CREATE FUNCTION skip_payment() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE TRIGGER skip_payment INSTEAD OF INSERT ON counted_payments FOR EACH ROW EXECUTE FUNCTION skip_payment();
+SELECT relname, pg_relation_is_updatable(oid, false)::bit(8), pg_relation_is_updatable(oid, true), pg_column_is_updatable(oid, 1::int2, true), pg_column_is_updatable(oid, 2::int2, true) FROM pg_class WHERE relname ~ '^(cast|plain|computed|counted)_payments' ORDER BY 1;
+SELECT pg_typeof(inet_client_addr()), pg_typeof(inet_server_port());
+CREATE ROLE queue_observer IN ROLE pg_monitor;
+GRANT SELECT ON cast_payments TO pg_monitor;
+SELECT has_table_privilege('queue_observer', 'cast_payments', 'SELECT'), pg_has_role('queue_observer', 'pg_read_all_stats', 'USAGE');
+SELECT oid, rolname FROM pg_roles WHERE rolname ~ '^pg_' ORDER BY 1;
+DROP ROLE pg_monitor;
+DROP TABLE cast_payments CASCADE;
+DROP ROLE queue_observer;
+DROP FUNCTION skip_payment;
+DROP TYPE "PaymentState", positive_cents;

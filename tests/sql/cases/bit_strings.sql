@@ -1,0 +1,31 @@
+-- The types bit and varbit.
+SELECT B'0101', X'1f', B'', pg_typeof(B'1'), 'x0F'::varbit, '101'::bit(5), '101'::bit, '10111'::varbit(3);
+SELECT B'012';
+SELECT 'xg'::varbit;
+SELECT NULL::bit(0);
+SELECT 5::bit(8), (-2)::bit(40), 258::int8::bit(4), 1::bit, B'1110'::int, X'ffffffff'::int, X'ffffffff'::int8;
+SELECT ('x' || left(md5('lock'), 16))::bit(64)::bigint, ('x' || md5('lock'))::bit(32)::int, B'101'::text;
+SELECT X'1ffffffff'::int;
+SELECT B'1100' & B'1010', B'1100' | B'1010', B'1100' # B'1010', ~B'1100', B'1100' || B'01';
+SELECT B'1' & B'10';
+SELECT B'1101' << 1, B'1101' >> 2, B'1101' << -1, B'1101' >> 9;
+SELECT length(B'101'), bit_length(B'101'), octet_length(X'123'), bit_count(X'f1'), get_bit(B'010', 1), set_bit(B'010', 0, 1);
+SELECT get_bit(B'010', 3);
+SELECT set_bit(B'010', 0, 2);
+SELECT substring(B'110010' FROM 2 FOR 3), substring(B'110010' FROM 4), position(B'01' IN B'1101'), overlay(B'0000' PLACING B'11' FROM 2);
+SELECT B'1' < B'10', B'01' < B'1', B'10' = B'10'::varbit, ARRAY[5, 6]::bit(3)[], '{1,01}'::varbit[], to_json(B'10');
+CREATE TABLE bit_flags (id bit(4) PRIMARY KEY, flags bit(3) DEFAULT B'101' CHECK (flags & B'100' = B'100'), mask varbit(4) UNIQUE);
+SELECT create_distributed_table('bit_flags', 'id') \g /dev/null
+INSERT INTO bit_flags (id, mask) VALUES (B'0001', B'1'), ('0010', '10');
+INSERT INTO bit_flags VALUES (3::bit(4), B'110', NULL);
+INSERT INTO bit_flags VALUES (B'01');
+INSERT INTO bit_flags VALUES (B'0100', B'001');
+INSERT INTO bit_flags VALUES (B'0100', B'100', B'11111');
+INSERT INTO bit_flags VALUES (B'0100', B'100', B'10');
+SELECT * FROM bit_flags WHERE id = B'0010' OR mask = B'1' ORDER BY id;
+SELECT bit_and(flags), bit_or(flags), bit_xor(flags) FROM bit_flags;
+CREATE VIEW masked_flags AS SELECT id, flags & B'011' AS low_flags FROM bit_flags;
+SELECT * FROM masked_flags ORDER BY id DESC;
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid IN ('bit_flags'::regclass, 'masked_flags'::regclass) AND attnum > 0 ORDER BY attrelid, attnum;
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'bit_flags'::regclass;
+DROP TABLE bit_flags CASCADE;

@@ -1,0 +1,95 @@
+-- Privileges on columns.
+SET client_min_messages = warning;
+CREATE ROLE column_reader;
+CREATE ROLE column_writer;
+CREATE TABLE cards (id int PRIMARY KEY, unused int, holder text, number text UNIQUE, note text);
+SELECT create_distributed_table('cards', 'id') \g /dev/null
+ALTER TABLE cards DROP unused;
+INSERT INTO cards VALUES (1, 'ann', '4111', 'a'), (2, 'bob', '5500', 'b');
+CREATE VIEW card_view AS SELECT id, number FROM cards;
+GRANT SELECT (id, holder) ON cards TO column_reader WITH GRANT OPTION;
+GRANT SELECT (id) ON card_view TO column_reader;
+GRANT INSERT (id, holder), UPDATE (note), SELECT (id), REFERENCES (id) ON cards TO column_writer;
+GRANT CREATE ON SCHEMA public TO column_writer;
+GRANT SELECT (missing) ON cards TO column_reader;
+ANALYZE cards;
+SET ROLE column_reader;
+SELECT table_name FROM information_schema.tables WHERE table_name LIKE 'card%' ORDER BY 1;
+SELECT table_name, column_name FROM information_schema.columns WHERE table_name LIKE 'card%' ORDER BY 1, 2;
+SELECT column_name FROM information_schema.key_column_usage WHERE table_name = 'cards' ORDER BY 1;
+SELECT attname FROM pg_stats WHERE tablename = 'cards' ORDER BY 1;
+RESET ROLE;
+GRANT DELETE (id) ON cards TO column_reader;
+GRANT column_reader (id) TO column_writer;
+SELECT attname, regexp_replace(attacl::text, '/\w+', '', 'g') FROM pg_attribute WHERE attrelid = 'cards'::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum;
+SELECT has_column_privilege('column_reader', 'cards', 'holder', 'SELECT WITH GRANT OPTION') AS holder, has_column_privilege('column_reader', 'cards', 'number', 'SELECT') AS number,
+  has_any_column_privilege('column_writer', 'cards', 'UPDATE') AS any_column, has_table_privilege('column_reader', 'cards', 'SELECT') AS whole;
+
+SET ROLE column_reader;
+SELECT id, holder FROM cards ORDER BY id;
+SELECT count(*) FROM cards;
+SELECT id FROM card_view ORDER BY id;
+SELECT number FROM card_view;
+SELECT * FROM cards;
+SELECT cards FROM cards;
+SELECT to_json(c) FROM cards c;
+SELECT ctid IS NULL FROM cards;
+SELECT id FROM cards WHERE number = '4111';
+SELECT id FROM cards ORDER BY number;
+SELECT id FROM cards a JOIN (SELECT '4111' AS number) b USING (number);
+SELECT id FROM cards a NATURAL JOIN (SELECT '4111' AS number) b;
+SELECT j.c FROM (cards a CROSS JOIN (SELECT 1) b) j (a, b, c);
+SELECT (SELECT a.number) FROM cards a;
+SELECT (SELECT count(*) FROM (SELECT a.*) s) FROM cards a;
+SELECT id FROM cards FOR UPDATE;
+COPY cards TO STDOUT;
+COPY (SELECT id, holder FROM cards ORDER BY id) TO STDOUT;
+CREATE TEMPORARY TABLE copied AS SELECT number FROM cards;
+GRANT SELECT (holder) ON cards TO column_writer;
+GRANT SELECT (number) ON cards TO column_writer;
+
+SET ROLE column_writer;
+SELECT holder FROM cards WHERE id = 1 FOR UPDATE;
+INSERT INTO cards VALUES (3, 'cy');
+INSERT INTO cards VALUES (4, 'di', '6011');
+INSERT INTO cards (id, note) VALUES (4, 'd');
+INSERT INTO cards (id) VALUES (4) RETURNING number;
+INSERT INTO cards (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET note = 'upserted';
+INSERT INTO cards (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET holder = 'x';
+INSERT INTO cards (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET note = cards.number;
+INSERT INTO cards (id) VALUES (5) ON CONFLICT (number) DO NOTHING;
+INSERT INTO cards (id) VALUES (5) ON CONFLICT ON CONSTRAINT cards_number_key DO NOTHING;
+UPDATE cards SET note = 'updated' WHERE id = 2;
+UPDATE cards SET note = number;
+UPDATE cards SET number = '0';
+DELETE FROM cards;
+MERGE INTO cards USING (VALUES (3), (6)) v (n) ON id = n WHEN MATCHED THEN UPDATE SET note = 'merged' WHEN NOT MATCHED THEN INSERT VALUES (n, 'ed');
+MERGE INTO cards USING (VALUES (3)) v (n) ON id = n WHEN MATCHED AND number > '' THEN UPDATE SET note = 'x';
+COPY cards (id, holder) FROM STDIN;
+7	flo
+\.
+CREATE TABLE charges (card_id int REFERENCES cards);
+ALTER TABLE charges ADD number text REFERENCES cards (number);
+DROP TABLE charges;
+PREPARE read_holder AS SELECT holder FROM cards WHERE id = 1;
+EXECUTE read_holder;
+
+RESET ROLE;
+SELECT * FROM cards ORDER BY id;
+ALTER TABLE cards ALTER holder TYPE varchar(20);
+ALTER TABLE cards RENAME note TO remark;
+SELECT has_column_privilege('column_writer', 'cards', 'holder', 'SELECT') AS holder, has_column_privilege('column_writer', 'cards', 'remark', 'UPDATE') AS remark;
+CREATE TABLE similar_cards (LIKE cards INCLUDING ALL);
+SELECT has_any_column_privilege('column_reader', 'similar_cards', 'SELECT');
+REVOKE SELECT (holder) ON cards FROM column_reader;
+REVOKE SELECT ON cards FROM column_reader CASCADE;
+SET ROLE column_writer;
+EXECUTE read_holder;
+RESET ROLE;
+SELECT has_any_column_privilege('column_reader', 'cards', 'SELECT');
+DROP ROLE column_reader;
+GRANT EXECUTE ON FUNCTION gen_random_uuid() TO column_reader;
+REVOKE CREATE ON SCHEMA public FROM column_writer;
+DROP OWNED BY column_reader, column_writer;
+DROP ROLE column_reader, column_writer;
+DROP TABLE cards, similar_cards CASCADE;
