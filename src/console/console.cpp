@@ -43,12 +43,12 @@ class ValueClient final : public NullClient {
   std::string value;
 };
 
-HttpResponse make_json_response(unsigned status, const Json& body) {
+HttpServerResponse make_json_response(unsigned status, const Json& body) {
   return {status, std::string(kJsonType),
           body.dump(-1, ' ', false, Json::error_handler_t::replace)};
 }
 
-HttpResponse make_error_response(const SqlError& error) {
+HttpServerResponse make_error_response(const SqlError& error) {
   const std::string code = format_sqlstate(error.sqlstate);
   unsigned status = 400;
   if (code.starts_with("28")) status = 401;
@@ -58,9 +58,9 @@ HttpResponse make_error_response(const SqlError& error) {
   return make_json_response(status, {{"sqlstate", code}, {"message", error.message}});
 }
 
-HttpResponse make_not_found_response() { return {.status = 404, .body = "not found\n"}; }
+HttpServerResponse make_not_found_response() { return {.status = 404, .body = "not found\n"}; }
 
-HttpResponse serve_asset(std::string_view target) {
+HttpServerResponse serve_asset(std::string_view target) {
   constexpr std::pair<std::string_view, const char*> kTypes[] = {
       {".html", "text/html; charset=utf-8"},
       {".css", "text/css; charset=utf-8"},
@@ -111,7 +111,7 @@ void Console::handle_request(HttpRequest request, HttpResponder responder) {
 }
 
 Task<> Console::serve_request(HttpRequest request, HttpResponder responder) {
-  HttpResponse response;
+  HttpServerResponse response;
   try {
     response = co_await route_request(request);
   } catch (const SqlError& error) {
@@ -124,7 +124,7 @@ Task<> Console::serve_request(HttpRequest request, HttpResponder responder) {
   responder(std::move(response));
 }
 
-Task<HttpResponse> Console::route_request(const HttpRequest& request) {
+Task<HttpServerResponse> Console::route_request(const HttpRequest& request) {
   if (options_.is_tls_required && !request.is_confidential) co_return refuse_cleartext(request);
   if (request.method == "GET") co_return serve_asset(request.target);
   if (request.method != "POST") co_return make_not_found_response();
@@ -148,14 +148,14 @@ Task<HttpResponse> Console::route_request(const HttpRequest& request) {
     log_record(spdlog::level::info, "console action requested",
                {{"user", login.user}, {"action", name}, {"arguments", request.body}});
   }
-  co_return HttpResponse{.content_type = std::string(kJsonType),
-                         .body = co_await run_statement(login, *text, parameters)};
+  co_return HttpServerResponse{.content_type = std::string(kJsonType),
+                               .body = co_await run_statement(login, *text, parameters)};
 }
 
 // The login form is never served in cleartext, so a browser sends no password that way.
-HttpResponse Console::refuse_cleartext(const HttpRequest& request) const {
-  HttpResponse response{.status = 403,
-                        .body = "the console needs HTTPS for clients on other machines\n"};
+HttpServerResponse Console::refuse_cleartext(const HttpRequest& request) const {
+  HttpServerResponse response{.status = 403,
+                              .body = "the console needs HTTPS for clients on other machines\n"};
   if (!options_.tls_context) {
     response.body += "start the coordinator with --tls-dir\n";
   } else if (request.method == "GET" && !request.host.empty()) {
@@ -171,7 +171,7 @@ Task<std::optional<ScramVerifier>> Console::find_verifier(std::string user) {
 }
 
 // The arguments are the user, the password and the database, which can be empty.
-Task<HttpResponse> Console::log_in(const HttpRequest& request) {
+Task<HttpServerResponse> Console::log_in(const HttpRequest& request) {
   const std::vector<std::string> arguments = parse_arguments(request);
   if (arguments.size() != 3) {
     throw SqlError(SqlState::kProtocolViolation, "expected a user, a password and a database");

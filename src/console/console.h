@@ -23,13 +23,13 @@ class Console {
  private:
   Task<> serve_request(HttpRequest request, HttpResponder responder);
   // These throw SqlError.
-  Task<HttpResponse> route_request(const HttpRequest& request);
-  Task<HttpResponse> log_in(const HttpRequest& request);
+  Task<HttpServerResponse> route_request(const HttpRequest& request);
+  Task<HttpServerResponse> log_in(const HttpRequest& request);
   Task<ConsoleLogin> authenticate_token(std::string token);
   Task<std::string> run_statement(const ConsoleLogin& login, std::string text,
                                   std::span<const std::string> parameters);
 
-  [[nodiscard]] HttpResponse refuse_cleartext(const HttpRequest& request) const;
+  [[nodiscard]] HttpServerResponse refuse_cleartext(const HttpRequest& request) const;
   Task<std::optional<ScramVerifier>> find_verifier(std::string user);
 
   Coordinator& coordinator_;

@@ -49,7 +49,7 @@ void update_process_metrics() {
 // The response that a connection waits for.
 struct PendingResponse {
   asio::steady_timer timer;
-  HttpResponse response{.status = 504, .body = "timeout\n"};
+  HttpServerResponse response{.status = 504, .body = "timeout\n"};
 };
 
 }  // namespace
@@ -124,7 +124,7 @@ class HttpServer::Service {
     request.content_type = message[http::field::content_type];
     request.body = std::move(message.body());
 
-    HttpResponse result = co_await route_request(std::move(request));
+    HttpServerResponse result = co_await route_request(std::move(request));
     http::response<http::string_body> response(http::int_to_status(result.status),
                                                message.version(), std::move(result.body));
     response.set(http::field::content_type, result.content_type);
@@ -135,20 +135,20 @@ class HttpServer::Service {
     co_await http::async_write(stream, response, asio::use_awaitable);
   }
 
-  asio::awaitable<HttpResponse> route_request(HttpRequest request) {
+  asio::awaitable<HttpServerResponse> route_request(HttpRequest request) {
     if (request.method == "GET" && request.target == "/health")
-      co_return HttpResponse{.body = "ok\n"};
+      co_return HttpServerResponse{.body = "ok\n"};
     if (request.method == "GET" && request.target == "/metrics") {
       update_process_metrics();
-      co_return HttpResponse{.body = format_metrics()};
+      co_return HttpServerResponse{.body = format_metrics()};
     }
-    if (!handler_) co_return HttpResponse{.status = 404, .body = "not found\n"};
+    if (!handler_) co_return HttpServerResponse{.status = 404, .body = "not found\n"};
 
     const auto pending =
         std::make_shared<PendingResponse>(asio::steady_timer(*context_, kHandlerTimeout));
     // The timer must not outlive the context, so a responder owns only the context.
     handler_(std::move(request),
-             [context = context_, receiver = std::weak_ptr(pending)](HttpResponse response) {
+             [context = context_, receiver = std::weak_ptr(pending)](HttpServerResponse response) {
                asio::post(*context, [receiver, response = std::move(response)]() mutable {
                  const auto waiting = receiver.lock();
                  if (!waiting) return;

@@ -24,7 +24,7 @@ struct HttpRequest {
   bool is_confidential = false;
 };
 
-struct HttpResponse {
+struct HttpServerResponse {
   unsigned status = 200;
   std::string content_type = "text/plain; charset=utf-8";
   std::string body;
@@ -32,7 +32,7 @@ struct HttpResponse {
 };
 
 // Any thread can call it, once, also after the server has been destroyed.
-using HttpResponder = std::function<void(HttpResponse)>;
+using HttpResponder = std::function<void(HttpServerResponse)>;
 // Runs on the server's thread, and must not block.
 using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
 
