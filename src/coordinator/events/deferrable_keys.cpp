@@ -3,6 +3,7 @@
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/state/session_context.h"
 #include "sql/binder/index_definition.h"
+#include "sql/executor/index/exclusion_entries.h"
 #include "sql/executor/index/global_index_requests.h"
 #include "sql/executor/spill/spill_storage.h"
 
@@ -23,6 +24,15 @@ Task<> run_check(SessionContext& session, const GlobalEntriesNode& node,
                            transaction.get_distributed_transaction(), conflicts);
 }
 
+// Equal for the operations that read the same entries. The key of an operation lacks its range.
+std::pair<RelationId, std::string> identify_check(const IndexDescriptor& index,
+                                                  const GlobalEntryOperation& operation) {
+  std::string key = operation.key;
+  if (const std::optional<size_t> position = index.find_overlap_key())
+    append_range_key(operation.values.at(*position), key);
+  return {operation.index_id, std::move(key)};
+}
+
 std::vector<size_t> list_sorted_ordinals(std::span<const GlobalEntryOperation> operations) {
   std::vector<size_t> ordinals;
   for (const GlobalEntryOperation& operation : operations) ordinals.push_back(operation.ordinal);
@@ -38,7 +48,7 @@ Task<> UniqueKeyVerifier::keep_duplicate_keys(DeferrableKeyWrites& keys) {
   keys.operations.clear();
   keys.spilled_operations.clear();
   for (const GlobalEntryOperation& operation : duplicates) {
-    ++remaining_counts_[{operation.index_id, operation.key}];
+    ++remaining_counts_[identify_check(keys.get_index(), operation)];
     operation.encode_operation(keys.operations);
   }
 }
@@ -48,7 +58,7 @@ Task<> UniqueKeyVerifier::verify_keys(const DeferrableKeyWrites& keys) {
   if (remaining_counts_.empty()) last_writes.operations = keys.operations;
   for (std::string_view input = keys.operations; !input.empty() && !remaining_counts_.empty();) {
     const auto operation = GlobalEntryOperation::decode_operation(input);
-    const auto entry = remaining_counts_.find({operation.index_id, operation.key});
+    const auto entry = remaining_counts_.find(identify_check(keys.get_index(), operation));
     if (entry != remaining_counts_.end() && entry->second > 1) {
       --entry->second;
     } else {

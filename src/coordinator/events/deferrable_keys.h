@@ -14,7 +14,8 @@ namespace tessera {
 
 struct SessionContext;
 
-// Verifies the keys that statements have written to DEFERRABLE unique constraints.
+// Verifies the keys that statements have written to DEFERRABLE unique constraints, and to exclusion
+// constraints.
 //
 // PostgreSQL checks only the rows that found their key in use, so a trigger that runs before the
 // key's last write can still remove a duplicate.
@@ -24,12 +25,12 @@ class UniqueKeyVerifier {
 
   // Removes the operations of `keys` whose keys are unique now. Those keys stay locked.
   Task<> keep_duplicate_keys(DeferrableKeyWrites& keys);
-  // Throws 23505 for a duplicate, unless keep_duplicate_keys has kept a further operation for the
-  // same key. Each operation that it has kept must be passed once.
+  // Throws 23505 or 23P01 for a duplicate, unless keep_duplicate_keys has kept a further operation
+  // for the same key. Each operation that it has kept must be passed once.
   Task<> verify_keys(const DeferrableKeyWrites& keys);
 
  private:
-  // Throws 23505 if `duplicates` is null.
+  // Throws for a duplicate if `duplicates` is null.
   Task<> run_operations(const DeferrableKeyWrites& keys,
                         std::vector<GlobalEntryOperation>* duplicates);
   Task<> run_block(const DeferrableKeyWrites& keys, std::string_view operations,

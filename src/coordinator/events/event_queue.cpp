@@ -21,6 +21,15 @@ class EventQueue {
              std::ranges::count(change.relation->disabled_foreign_key_oids, change.get_key().oid) >
                  0;
     });
+    // PostgreSQL checks an exclusion constraint that is not deferrable when it writes each row.
+    for (DeferrableKeyWrites& keys : std::exchange(events.deferrable_keys, {})) {
+      if (keys.get_index().is_deferrable()) {
+        events.deferrable_keys.push_back(std::move(keys));
+      } else {
+        const NestedStatementScope scope(session_, StatementCaller::kPlan);
+        co_await UniqueKeyVerifier(session_).verify_keys(keys);
+      }
+    }
     if (is_cascade) {
       events.can_be_outdated = true;
       co_await limit_memory(events);

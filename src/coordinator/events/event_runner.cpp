@@ -87,7 +87,8 @@ class EventRunner {
       if (!co_await ForeignKeyEnforcer(session_).try_check(change) || has_action)
         remaining_changes.push_back(std::move(change));
     }
-    row_keys_.emplace(std::move(remaining_changes), std::exchange(events_.deferrable_keys, {}));
+    row_keys_.emplace(session_, std::move(remaining_changes),
+                      std::exchange(events_.deferrable_keys, {}));
     if (row_keys_->is_empty()) row_keys_.reset();
   }
 
@@ -112,7 +113,7 @@ class EventRunner {
       co_await enforce_foreign_keys(row_keys_ ? row_keys_->take_reference_changes(table, row)
                                               : std::exchange(events_.reference_changes, {}));
       co_await triggers.run_row_triggers(kUniqueKeyTriggerName);
-      co_await verify_unique_keys(row_keys_ ? row_keys_->take_unique_keys(table, row)
+      co_await verify_unique_keys(row_keys_ ? co_await row_keys_->take_unique_keys(table, row)
                                             : std::exchange(events_.deferrable_keys, {}));
     }
     co_await triggers.run_row_triggers();

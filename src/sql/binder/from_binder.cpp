@@ -157,8 +157,6 @@ BoundFromItem FromClause::bind_item(const ast::FromItem& item) {
   }
   if (auto* table = std::get_if<BoundTable>(&bound.source)) {
     bound.source = restrict_table(state_, std::move(*table), is_item_locked(item));
-    if (!std::holds_alternative<BoundTable>(bound.source))
-      restricted_tables_.push_back(bound.first_column);
   } else if (state_.adds_presence_markers) {
     bound.source =
         add_presence_marker(std::move(bound.source), scope_.list_columns(start, scope_.get_mark()));

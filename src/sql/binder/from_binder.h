@@ -29,10 +29,6 @@ class FromClause {
 
   [[nodiscard]] const Scope& get_scope() const { return scope_; }
   [[nodiscard]] bool has_subquery() const { return has_subquery_; }
-  // Whether the table whose columns start at `first_column` has row security conditions.
-  [[nodiscard]] bool is_restricted(uint32_t first_column) const {
-    return std::ranges::count(restricted_tables_, first_column) > 0;
-  }
 
  private:
   BoundSource bind_values(std::span<const std::vector<ast::Expression>> rows);
@@ -60,7 +56,6 @@ class FromClause {
   bool has_subquery_ = false;
   bool is_locked_ = false;
   const ast::LockingClause* locking_ = nullptr;
-  std::vector<uint32_t> restricted_tables_;
 };
 
 // Throws 42601 unless all `rows` of a VALUES list have the same size.

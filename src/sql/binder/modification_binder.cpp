@@ -477,7 +477,7 @@ BoundStatement bind_insert(StatementState& state, const ast::InsertStatement& in
   const bool can_update = insert.on_conflict && !insert.on_conflict->assignments.empty();
   bound.triggers = can_update && bound.on_conflict
                        ? bind_triggers(state.context, relation, kInsertEvent | kUpdateEvent,
-                                       bound.on_conflict->assignments)
+                                       bound.on_conflict->assignments, /*is_upsert=*/true)
                        : bind_triggers(state.context, relation, kInsertEvent);
   bound.policies = target.bind_policies(state);
   resolve_returned_sequence_values(state, bound);

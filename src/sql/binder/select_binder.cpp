@@ -335,12 +335,6 @@ class SelectBinder {
             .with_hint("Name the tables to lock after OF.");
       }
       if (relation.table != nullptr && (is_named || locking.tables.empty())) {
-        if (from_.is_restricted(relation.first_column)) {
-          throw SqlError(
-              SqlState::kFeatureNotSupported,
-              R"(FOR UPDATE of table "{}" with row-level security is not supported in a join)",
-              relation.table->name);
-        }
         select_.locked_tables.push_back(relation.first_column);
       }
     }

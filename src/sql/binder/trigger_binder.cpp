@@ -46,21 +46,31 @@ std::string define_trigger_condition(const BindingContext& context,
 
 std::shared_ptr<const TriggerSet> bind_triggers(
     const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation,
-    TriggerType events, std::span<const Assignment> assignments) {
+    TriggerType events, std::span<const Assignment> assignments, bool is_upsert) {
   // A BEFORE trigger can change the inputs of any generated column.
-  const bool updates_generated_columns =
+  const bool can_change_any_column =
       std::ranges::any_of(relation->triggers, [](const TriggerDescriptor& trigger) {
         return trigger.matches_type(kBeforeTrigger | kRowTrigger, kUpdateEvent);
       });
+  using enum TriggerSet::Movement;
+  TriggerSet::Movement movement = kNone;
+  if ((events & kUpdateEvent) != 0 && !is_upsert && relation->is_partitioned()) {
+    const bool assigns_key = std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+      return relation->partitioning.is_key_column(assignment.column_index);
+    });
+    movement = assigns_key ? kByAssignment : can_change_any_column ? kByTrigger : kNone;
+  }
   std::vector<BoundTrigger> triggers;
   for (const TriggerDescriptor& trigger : relation->triggers) {
     // A statement trigger of a partition fires only for statements that name it.
     if ((trigger.type & kRowTrigger) == 0 && !relation->is_covered(trigger.partition_oid)) continue;
     const auto is_assigned = [&](uint32_t index) {
       return std::ranges::count(assignments, index, &Assignment::column_index) > 0 ||
-             (updates_generated_columns && relation->columns[index].is_generated);
+             (can_change_any_column && relation->columns[index].is_generated);
     };
     TriggerType firing_events = events & trigger.type;
+    if (movement != kNone && (trigger.type & kRowTrigger) != 0)
+      firing_events |= trigger.type & (kInsertEvent | kDeleteEvent);
     if (!trigger.columns.empty() && std::ranges::none_of(trigger.columns, is_assigned))
       firing_events &= ~kUpdateEvent;
     // A column that no longer exists makes the function fail.
@@ -80,18 +90,19 @@ std::shared_ptr<const TriggerSet> bind_triggers(
                                   {ExpressionSite::Kind::kTriggerCondition, trigger.condition})});
   }
   if (triggers.empty()) return nullptr;
-  return create_trigger_set(context, relation, events, std::move(triggers));
+  return create_trigger_set(context, relation, events, std::move(triggers), movement);
 }
 
 std::shared_ptr<const TriggerSet> create_trigger_set(
     const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation,
-    TriggerType events, std::vector<BoundTrigger> triggers) {
+    TriggerType events, std::vector<BoundTrigger> triggers, TriggerSet::Movement movement) {
   const auto stored = StoredExpressionCache::load_expressions(context, relation);
   ExpressionList values;
   for (const ColumnDescriptor& column : relation->columns)
     values.push_back(column.is_generated ? stored->defaults[values.size()]
                                          : make_column(values.size(), column.type));
-  return std::make_shared<TriggerSet>(relation, events, std::move(triggers), std::move(values));
+  return std::make_shared<TriggerSet>(relation, events, std::move(triggers), std::move(values),
+                                      /*captures_keys=*/false, movement);
 }
 
 }  // namespace tessera

@@ -14,11 +14,13 @@ std::string define_trigger_condition(const BindingContext& context,
                                      RelationDescriptor& relation);
 
 // Returns null if no trigger of `relation` fires for `events`. `assignments` decide UPDATE OF.
+// ON CONFLICT cannot move a row to another partition.
 std::shared_ptr<const TriggerSet> bind_triggers(
     const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation,
-    TriggerType events, std::span<const Assignment> assignments = {});
+    TriggerType events, std::span<const Assignment> assignments = {}, bool is_upsert = false);
 std::shared_ptr<const TriggerSet> create_trigger_set(
     const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation,
-    TriggerType events, std::vector<BoundTrigger> triggers);
+    TriggerType events, std::vector<BoundTrigger> triggers,
+    TriggerSet::Movement movement = TriggerSet::Movement::kNone);
 
 }  // namespace tessera

@@ -43,28 +43,6 @@ SqlError make_routing_error(const RelationDescriptor& table, std::span<const Val
           table.name};
 }
 
-void check_row_movement(const RelationDescriptor& table, uint32_t old_number,
-                        std::span<const Value> new_row) {
-  if (table.triggers.empty()) return;
-  const Partitioning& partitioning = table.partitioning;
-  const Partition& new_leaf = partitioning.route_row(new_row);
-  const Partition* old_leaf = partitioning.find_leaf(old_number);
-  if (old_leaf == nullptr || old_leaf == &new_leaf) return;
-  for (const TriggerDescriptor& trigger : table.triggers) {
-    if ((trigger.type & kRowTrigger) == 0 || trigger.firing_mode == 'D') continue;
-    const bool is_on_old_leaf = partitioning.is_within(old_leaf->oid, trigger.partition_oid);
-    const bool is_on_new_leaf = partitioning.is_within(new_leaf.oid, trigger.partition_oid);
-    if ((is_on_new_leaf && (trigger.type & kInsertEvent) != 0) ||
-        (is_on_old_leaf &&
-         ((trigger.type & kDeleteEvent) != 0 || trigger.matches_type(kRowTrigger, kUpdateEvent)))) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     R"(moving a row to another partition is not supported with trigger "{}")",
-                     trigger.name)
-          .with_hint("Delete the row and insert it again.");
-    }
-  }
-}
-
 std::vector<uint32_t> select_partitions(const ScanNode& scan, ExecutionContext& context) {
   const RelationDescriptor& table = *scan.relation;
   if (table.partition_scope != PartitionScope::kSubtree)

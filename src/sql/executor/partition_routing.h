@@ -14,11 +14,6 @@ const Partition* find_row_leaf(const RelationDescriptor& table, std::span<const 
 // The error for that case, without a description of the row.
 SqlError make_routing_error(const RelationDescriptor& table, std::span<const Value> row);
 
-// Throws 0A000 if an update from the leaf `old_number` to another leaf would need other triggers
-// than those of an update: PostgreSQL fires those of a deletion and an insertion.
-void check_row_movement(const RelationDescriptor& table, uint32_t old_number,
-                        std::span<const Value> new_row);
-
 // Returns the storage numbers, in ascending order, of the leaves that can have rows for `scan`.
 std::vector<uint32_t> select_partitions(const ScanNode& scan, ExecutionContext& context);
 

@@ -311,12 +311,14 @@ class FragmentDecoder {
     check_field(
         !write.returns_old_row() || write.returning_size() >= std::ssize(relation_->columns),
         "returned column count");
+    check_field(!write.relocates_moved_rows() || relation_->is_partitioned(), "row movement");
     return {.assignments = decode_assignments(write),
             .check_constraints = decode_check_constraints(write),
             .returning = get_expressions(write.returning()),
             .indexes = decode_indexes(write),
             .strategy = static_cast<UpdateNode::Strategy>(write.update_strategy()),
-            .returns_old_row = write.returns_old_row()};
+            .returns_old_row = write.returns_old_row(),
+            .relocates_moved_rows = write.relocates_moved_rows()};
   }
 
   [[nodiscard]] InsertNode decode_insert(const Message::Write& write) const {

@@ -277,6 +277,7 @@ class FragmentEncoder {
   void encode_operation(const UpdateNode& node, Message::Operation& operation) {
     Message::Write& write = *operation.mutable_update_rows();
     if (node.returns_old_row) write.set_returns_old_row(true);
+    write.set_relocates_moved_rows(node.relocates_moved_rows);
     write.set_update_strategy(static_cast<uint32_t>(node.strategy));
     encode_assignments(node.assignments, write);
     encode_indexes(node.indexes, write);

@@ -72,6 +72,7 @@ bool can_await(PlanOperation& operation, const ExpressionPtr& expression) {
   }
   return std::holds_alternative<ValuesNode>(operation) ||
          std::holds_alternative<MergeNode>(operation) ||
+         std::holds_alternative<RelocateNode>(operation) ||
          std::holds_alternative<FilterNode>(operation) ||
          std::holds_alternative<ProjectNode>(operation);
 }

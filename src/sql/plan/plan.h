@@ -344,6 +344,9 @@ struct UpdateNode {
   std::shared_ptr<const SpeculativeUpdate> speculation = nullptr;
   // The old row replaces the first columns of `returning`. The strategy is then kExclusive.
   bool returns_old_row = false;
+  // A row whose new value belongs to another partition is only deleted too. The RelocateNode then
+  // checks it and reports its references.
+  bool relocates_moved_rows = false;
 };
 
 // The root of a fragment. The input is a Scan, whose rows it locks.
@@ -416,6 +419,13 @@ struct RoutedInsertNode {
 struct RelocateNode {
   // With 0, there are no output rows.
   uint32_t output_column_count = 0;
+  // Null without UpdateNode::relocates_moved_rows. The output then starts with a change row, and
+  // the node runs the BEFORE INSERT triggers for the rows that move to another partition.
+  std::shared_ptr<const TriggerSet> triggers{};
+  // The output columns that are new columns of the table: their indexes in both.
+  std::vector<std::pair<uint32_t, uint32_t>> new_columns{};
+  // The row security check for the result of the triggers, unless the insertion has it.
+  ExpressionPtr policy_check{};
 };
 
 // FOR UPDATE on the coordinator. Each input row identifies a row of `relation` by the last two

@@ -179,7 +179,7 @@ void for_each_expression(PlanOperation& operation,
                  [&](VirtualTableNode& node) { visit_all(node.lookup_conditions); },
                  [](CopySourceNode&) {},
                  [&](LockNode& node) { visit_all(node.key_change_condition); },
-                 [](RelocateNode&) {},
+                 [&](RelocateNode& node) { visit_all(node.policy_check); },
                  [](TriggerNode&) {},
                  [&](MergeNode& node) {
                    visit_all(node.match_condition);
@@ -218,8 +218,9 @@ bool can_relocate_rows(const RelationDescriptor& relation, const UpdateNode& upd
     return assignment.column_index == relation.placement.distribution_column &&
            (value.kind != ExpressionKind::kColumn || value.index != assignment.column_index);
   };
-  return relation.is_hash_distributed() &&
-         std::ranges::any_of(update.assignments, changes_distribution_value);
+  return update.relocates_moved_rows ||
+         (relation.is_hash_distributed() &&
+          std::ranges::any_of(update.assignments, changes_distribution_value));
 }
 
 bool changes_global_indexes(const PlanNode& node) {

@@ -126,8 +126,12 @@ bool is_reference_column(const RelationDescriptor& relation, uint32_t column_ind
 bool is_enforced_key_column(const RelationDescriptor& relation, uint32_t column_index) {
   return is_reference_column(relation, column_index) ||
          absl::c_any_of(relation.indexes, [&](const IndexDescriptor& index) {
+           // An expression can use any column.
+           const auto can_use_column = [&](const IndexKey& key) {
+             return key.column.value_or(column_index) == column_index;
+           };
            return index.is_deferrable() &&
-                  std::ranges::count(index.keys, column_index, &IndexKey::column) > 0;
+                  (!index.predicate.empty() || absl::c_any_of(index.keys, can_use_column));
          });
 }
 

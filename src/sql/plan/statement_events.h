@@ -42,14 +42,29 @@ struct TriggerEvents {
   std::shared_ptr<const TriggerSet> triggers;
   // Parallel to TriggerSet::triggers. Null for one that session_replication_role disables.
   std::vector<std::shared_ptr<TriggerFunction>> functions;
-  // Null unless TriggerSet::captures_rows. Each row has the old and the new columns, the event, and
-  // a string with one byte for each trigger, which is 1 if it fires for this row.
+  // Null unless TriggerSet::captures_rows. Each row has the old and the new columns, an integer
+  // with the event and its EventOmissions, and a string with one byte for each trigger, which is 1
+  // if it fires for this row.
   std::shared_ptr<RowSpool> rows;
   // Parallel to TriggerSet::triggers: whether it fires for one of `rows`.
   std::vector<bool> fires_row_trigger{};
 };
 
+// A row that moves to another partition has a deletion, an insertion and an update in
+// TriggerEvents::rows, which share the keys and the transition tables. These flags are above the
+// bits of a TriggerType.
+using EventOmissions = uint32_t;
+inline constexpr EventOmissions kOmitsOldTransitionRow = 1U << 8;
+inline constexpr EventOmissions kOmitsNewTransitionRow = 1U << 9;
+// The foreign keys that reference the old row.
+inline constexpr EventOmissions kOmitsOldKeys = 1U << 10;
+// The foreign and unique keys of the new row.
+inline constexpr EventOmissions kOmitsNewKeys = 1U << 11;
+
 // These read the last two columns of TriggerEvents::rows.
+inline bool has_omission(std::span<const Value> row, EventOmissions omission) {
+  return (row[row.size() - 2].get_integer() & omission) != 0;
+}
 inline TriggerType get_row_event(std::span<const Value> row) {
   return static_cast<TriggerType>(row[row.size() - 2].get_integer());
 }

@@ -34,7 +34,26 @@ struct TriggerSet {
   ExpressionList stored_values{};
   // The events of its keys can alternate with the triggers of another modification.
   bool captures_keys = false;
+  // Whether an update can move a row to another partition. Such a row fires the BEFORE UPDATE row
+  // triggers, and then those of a deletion and an insertion.
+  enum class Movement : uint8_t { kNone, kByTrigger, kByAssignment };
+  Movement movement = Movement::kNone;
 
+  // Returns the events for which row triggers can fire in a change with `change_events`.
+  [[nodiscard]] TriggerType get_row_events(TriggerType change_events) const {
+    return movement != Movement::kNone && (change_events & kUpdateEvent) != 0
+               ? change_events | kInsertEvent | kDeleteEvent
+               : change_events;
+  }
+  [[nodiscard]] bool is_moved_row(std::span<const Value> change_row) const {
+    return movement != Movement::kNone &&
+           &relation->partitioning.route_row(change_row) !=
+               &relation->partitioning.route_row(change_row.subspan(relation->columns.size()));
+  }
+  // Whether a trigger runs between the deletion and the insertion of a moved row.
+  [[nodiscard]] bool relocates_moved_rows() const {
+    return movement != Movement::kNone && has_trigger(kBeforeTrigger | kRowTrigger, kInsertEvent);
+  }
   [[nodiscard]] bool has_trigger(TriggerType kind, TriggerType any_events) const {
     return std::ranges::any_of(triggers, [&](const BoundTrigger& trigger) {
       return trigger.matches_type(kind, any_events);
@@ -42,12 +61,13 @@ struct TriggerSet {
   }
   // Whether a trigger runs before the change of each row, or instead of it.
   [[nodiscard]] bool has_early_row_trigger() const {
-    return has_trigger(kBeforeTrigger | kRowTrigger, events) ||
+    return has_trigger(kBeforeTrigger | kRowTrigger, get_row_events(events)) ||
            has_trigger(kInsteadTrigger | kRowTrigger, events);
   }
   // Whether the events at the end of the statement need the changed rows.
   [[nodiscard]] bool captures_rows() const {
-    return captures_keys || has_trigger(kRowTrigger, events) || has_transition_table();
+    return captures_keys || relocates_moved_rows() ||
+           has_trigger(kRowTrigger, get_row_events(events)) || has_transition_table();
   }
   [[nodiscard]] bool has_transition_table() const {
     return std::ranges::any_of(triggers, &TriggerDescriptor::has_transition_table,
@@ -62,7 +82,7 @@ struct TriggerSet {
   [[nodiscard]] size_t count_change_columns() const { return (2 * relation->columns.size()) + 1; }
 };
 
-// What an INSERT has done with a proposed row. The numbers are part of the plan format.
+// What a modification has done with a row. The numbers are part of the plan format.
 enum class ConflictOutcome : uint8_t {
   kNoConflict = 0,
   kUpdated = 1,
@@ -70,6 +90,10 @@ enum class ConflictOutcome : uint8_t {
   kUpdatePending = 2,
   // MERGE has deleted the row.
   kDeleted = 3,
+  // The update will move the row to another partition.
+  kMovePending = 4,
+  // The update has deleted the row from its partition, and a trigger has skipped its insertion.
+  kMoveSkipped = 5,
 };
 
 // Fires triggers on the coordinator.

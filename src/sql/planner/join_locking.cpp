@@ -14,6 +14,7 @@
 #include "sql/planner/restrictions.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
+#include "sql/planner/row_security.h"
 
 namespace tessera {
 namespace {
@@ -23,6 +24,8 @@ struct LockedJoin {
   struct Table {
     std::shared_ptr<const RelationDescriptor> relation;
     uint32_t first_column;
+    // That of its row security policies, over the FROM clause, or null.
+    ExpressionPtr policy_condition;
   };
 
   void add_source(const BoundSource& source, uint32_t first_column, bool is_nullable) {
@@ -35,12 +38,17 @@ struct LockedJoin {
       add_item((*join)->right, is_nullable || kind == JoinKind::kLeft || kind == JoinKind::kFull);
     } else if (absl::c_linear_search(locked_tables, first_column) &&
                count_source_columns(source) > 0) {
-      const auto* table = std::get_if<BoundTable>(&source);
+      const BoundSelect* restricted = find_restricted_scan(source);
+      const auto* table =
+          std::get_if<BoundTable>(restricted != nullptr ? &restricted->source : &source);
       if (table == nullptr || is_nullable) {
         throw SqlError(SqlState::kFeatureNotSupported, "FOR UPDATE cannot be applied to {}",
                        is_nullable ? "the nullable side of an outer join" : "a system view");
       }
-      tables.push_back({table->relation, first_column});
+      tables.push_back({table->relation, first_column,
+                        restricted != nullptr && restricted->where
+                            ? shift_columns(restricted->where, first_column)
+                            : nullptr});
     }
   }
 
@@ -161,7 +169,9 @@ bool has_calls_before_lock(const BoundSelect& select) {
 Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningContext& context,
                           RowDemand demand) {
   LockedJoin join{.locked_tables = select.locked_tables};
-  if (std::holds_alternative<BoundTable>(select.source)) join.locked_tables = {0};
+  if (std::holds_alternative<BoundTable>(select.source) ||
+      find_restricted_scan(select.source) != nullptr)
+    join.locked_tables = {0};
   join.add_source(select.source, 0, /*is_nullable=*/false);
   if (join.tables.empty()) {
     throw SqlError(SqlState::kFeatureNotSupported,
@@ -175,14 +185,15 @@ Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningCon
   collect_columns(where, columns);
   for (const ExpressionPtr& use : join.outer_uses) collect_columns(use, columns);
   for (const ExpressionPtr& output : select.outputs) collect_columns(output, columns);
-  for (const auto& [relation, first_column] : join.tables) {
+  for (const auto& [relation, first_column, policy_condition] : join.tables) {
+    collect_columns(policy_condition, columns);
     for (const auto& column : make_row_identity(*relation, first_column)) {
       collect_columns(column, columns);
     }
   }
   ExpressionList locked_columns;
   const bool calls_before_lock = has_calls_before_lock(select);
-  for (const auto& [relation, first_column] : join.tables) {
+  for (const auto& [relation, first_column, policy_condition] : join.tables) {
     for (uint32_t index = 0; calls_before_lock && index < relation->columns.size(); ++index) {
       if (relation->columns[index].is_dropped) continue;
       locked_columns.push_back(make_column(first_column + index, relation->columns[index].type));
@@ -238,8 +249,11 @@ Pipeline plan_locked_join(BoundSelect& select, RowLockPolicy policy, PlanningCon
     }
   }
 
-  for (const auto& [relation, first_column] : join.tables) {
-    KeyedScanBuilder scan(relation, first_column, scan_condition, context);
+  for (const auto& [relation, first_column, policy_condition] : join.tables) {
+    // The other conjuncts must not reveal a newer version that the policies hide.
+    ExpressionPtr condition = scan_condition;
+    apply_policy_filter(policy_condition, condition);
+    KeyedScanBuilder scan(relation, first_column, condition, context);
     for (const ExpressionPtr& use : guarded_uses) scan.guard_columns(use);
     ProjectNode projection;
     for (const auto& [index, column] : columns) {

@@ -5,7 +5,9 @@
 #include "sql/binder/trigger_binder.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/planner/conditions.h"
+#include "sql/planner/keyed_scan.h"
 #include "sql/planner/rewrite_safety.h"
+#include "sql/planner/rewrites.h"
 
 namespace tessera {
 namespace {
@@ -28,6 +30,8 @@ ExpressionList take_leaking_conjuncts(ExpressionPtr& condition) {
   return leaking;
 }
 
+}  // namespace
+
 void apply_policy_filter(const ExpressionPtr& filter, ExpressionPtr& where) {
   if (!filter) return;
   ExpressionList conjuncts;
@@ -42,8 +46,6 @@ void apply_policy_filter(const ExpressionPtr& filter, ExpressionPtr& where) {
   where = make_conjunction(std::move(conjuncts));
 }
 
-}  // namespace
-
 bool is_leakproof(const ExpressionPtr& expression) {
   if (expression->volatility == Volatility::kVolatile) return false;
   return cannot_fail(rewrite_expression(expression, [](const ExpressionPtr& node) -> ExpressionPtr {
@@ -52,6 +54,20 @@ bool is_leakproof(const ExpressionPtr& expression) {
     return is_safe && node->kind != ExpressionKind::kConstant ? make_parameter(0, node->type)
                                                               : nullptr;
   }));
+}
+
+const BoundSelect* find_restricted_scan(const BoundSource& source) {
+  const auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&source);
+  if (subquery == nullptr) return nullptr;
+  const BoundSelect& rows = **subquery;
+  const auto* table = std::get_if<BoundTable>(&rows.source);
+  if (table == nullptr || !rows.security_condition || !only_filters_and_projects(rows))
+    return nullptr;
+  const auto is_equal = [](const ExpressionPtr& left, const ExpressionPtr& right) {
+    return are_expressions_equal(*left, *right);
+  };
+  return std::ranges::equal(rows.outputs, list_scan_columns(*table->relation), is_equal) ? &rows
+                                                                                         : nullptr;
 }
 
 bool can_merge_restricted_source(const BoundSelect& select, const BoundSelect& source) {

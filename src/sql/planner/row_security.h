@@ -11,6 +11,10 @@ namespace tessera {
 // Whether evaluating `expression` for a row has no error and no side effect that depends on it.
 bool is_leakproof(const ExpressionPtr& expression);
 
+// Returns the subquery of `source` if it only filters the scan of a restricted table, and otherwise
+// null.
+const BoundSelect* find_restricted_scan(const BoundSource& source);
+
 // Whether `select` can take over the table and the conditions of `source`, which has a
 // `security_condition`.
 bool can_merge_restricted_source(const BoundSelect& select, const BoundSelect& source);
@@ -18,6 +22,8 @@ bool can_merge_restricted_source(const BoundSelect& select, const BoundSelect& s
 // `security_condition`. That must be movable, unless `condition` is leakproof.
 ExpressionPtr guard_condition(const ExpressionPtr& condition,
                               const ExpressionPtr& security_condition);
+// Adds the policy condition `filter` to `where` in such a form. Both can be null.
+void apply_policy_filter(const ExpressionPtr& filter, ExpressionPtr& where);
 
 // These move the members of `policies` to the clauses of the statement, except for an
 // `insert_check` or `update_check` that the coordinator must evaluate.

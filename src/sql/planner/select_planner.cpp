@@ -23,6 +23,7 @@
 #include "sql/planner/rewrite_safety.h"
 #include "sql/planner/rewrites.h"
 #include "sql/planner/row_demand.h"
+#include "sql/planner/row_security.h"
 #include "sql/planner/window_inputs.h"
 
 namespace tessera {
@@ -161,8 +162,14 @@ class SelectPlanner {
     const bool has_subplan = select.where && select.where->contains_kind(ExpressionKind::kSubplan);
     const bool is_table = std::holds_alternative<BoundTable>(select.source);
     if (select.lock_policy && context.can_be_suspended) mark_joined_tests(select.where, context);
-    if (select.lock_policy && (is_join || has_subplan || uses_stored_key(select.where) ||
-                               (is_table && has_calls_before_lock(select)))) {
+    // The number of a volatile function's calls would differ from that in PostgreSQL.
+    const bool has_coordinator_condition =
+        has_subplan || uses_stored_key(select.where) ||
+        find_restricted_scan(select.source) != nullptr ||
+        (is_table && select.where && select.where->volatility != Volatility::kVolatile &&
+         needs_coordinator(*select.where));
+    if (select.lock_policy &&
+        (is_join || has_coordinator_condition || (is_table && has_calls_before_lock(select)))) {
       for (const BoundSortKey& key : select.order_by) {
         if (!is_movable(*select.outputs[key.output_index])) {
           throw_unsupported_locking("a join and ORDER BY a volatile function or a subquery");
@@ -212,7 +219,7 @@ class SelectPlanner {
         filter = make_conjunction(std::move(conjuncts));
       }
       if (select.lock_policy && select.where && needs_coordinator(*select.where))
-        throw_unsupported_locking("a session function in WHERE");
+        throw_unsupported_locking("a volatile function in WHERE");
       return Pipeline(build_scan(std::move(table->relation), std::move(filter)));
     }
     if (auto* subquery = std::get_if<std::unique_ptr<BoundSelect>>(&select.source)) {
@@ -586,21 +593,23 @@ class SelectPlanner {
 };
 
 // PostgreSQL evaluates the select list before the lock attempt, and so also for the skipped rows.
+// plan_locked_join does that for calls, but not for subqueries.
 void reject_effects_before_skipping(const BoundSelect& select, const PlanningContext& context) {
   if (!select.lock_policy || select.lock_policy->wait_policy != LockWaitPolicy::kSkipLocked) return;
   bool has_effect = false;
   for (const ExpressionPtr& output : std::span(select.outputs).first(select.columns.size())) {
-    has_effect |= has_effectful_call(output);
     visit_expression(*output, [&](const Expression& node) {
       if (node.kind != ExpressionKind::kSubplan) return;
       const BoundSubquery& subquery = context.subqueries[node.index];
-      has_effect |= subquery.is_correlated && has_side_effects(subquery.select, context);
+      has_effect |= node.volatility == Volatility::kVolatile ||
+                    (subquery.is_correlated && has_side_effects(subquery.select, context));
     });
   }
   if (!has_effect) return;
-  throw SqlError(SqlState::kFeatureNotSupported,
-                 "SKIP LOCKED with side effects or row locks in the select list is not supported")
-      .with_hint("Lock the rows in a subquery, and call the function in the outer query.");
+  throw SqlError(
+      SqlState::kFeatureNotSupported,
+      "SKIP LOCKED with a volatile or locking subquery in the select list is not supported")
+      .with_hint("Lock the rows in a subquery, and move the select list to the outer query.");
 }
 
 void rewrite_select(BoundSelect& select, PlanningContext& context, RowDemand demand) {

@@ -1,6 +1,8 @@
 #include "sql/planner/trigger_planner.h"
 
 #include "sql/binder/trigger_binder.h"
+#include "sql/functions/internal_functions.h"
+#include "sql/functions/registry.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
 #include "sql/plan/trigger_conditions.h"
@@ -20,7 +22,8 @@ constexpr TriggerType kStatementEvent =
 
 // Whether the write must take its rows from a TriggerNode of the stage kRows.
 bool needs_row_stage(const TriggerSet& triggers, TriggerType event) {
-  return triggers.has_trigger(kBeforeRow, event) || has_volatile_condition(triggers);
+  return triggers.has_trigger(kBeforeRow, triggers.get_row_events(event)) ||
+         has_volatile_condition(triggers);
 }
 
 ExpressionList list_row_columns(const RelationDescriptor& relation, size_t first_index) {
@@ -138,6 +141,22 @@ PlanNodePtr plan_view_change(Statement& statement, ExpressionList change_row, si
   return builder.take_root(rows.take_root());
 }
 
+// Returns the row security check `check` over a change row. The rows that a RelocateNode checks
+// pass.
+ExpressionPtr make_change_row_check(const TriggerSet& triggers, const ExpressionPtr& check) {
+  ExpressionPtr result = shift_columns(triggers.substitute_stored_values(check),
+                                       std::ssize(triggers.relation->columns));
+  if (!triggers.relocates_moved_rows()) return result;
+  const auto outcome = Value::from_integer(static_cast<int64_t>(ConflictOutcome::kMovePending));
+  const ExpressionPtr is_moved =
+      make_call(get_function_overloads(kTestIdentity).front(),
+                {make_column(triggers.count_change_columns() - 1, TypeId::kInt4),
+                 make_constant(outcome, TypeId::kInt4)},
+                TypeId::kBool);
+  return make_expression(ExpressionKind::kCase, TypeId::kBool,
+                         {is_moved, make_constant(Value::from_bool(true), TypeId::kBool), result});
+}
+
 // In the expressions of a keyed write, the columns from this index on are those of the change row.
 constexpr uint32_t kFirstChangeColumn = 1U << 24;
 
@@ -157,11 +176,8 @@ PlanNodePtr plan_keyed_write(Statement& statement, ExpressionList change_row,
   Pipeline rows = plan_modified_rows(statement, std::move(change_row), context);
   rows.add_operator(TriggerNode{TriggerNode::Stage::kRows, statement.triggers, column_count,
                                 kStatementEvent<Statement>});
-  if (const ExpressionPtr& check = statement.policies.update_check) {
-    const ExpressionPtr stored_row_check = statement.triggers->substitute_stored_values(check);
-    rows.add_operator(
-        FilterNode{shift_columns(stored_row_check, std::ssize(statement.relation->columns))});
-  }
+  if (const ExpressionPtr& check = statement.policies.update_check)
+    rows.add_operator(FilterNode{make_change_row_check(*statement.triggers, check)});
   rows.project_rows(scan.get_inputs());
   rows.add_keyed_gather({}, make_plan_node(std::move(write), scan.take_scan()));
   return rows.take_root();
@@ -307,8 +323,19 @@ PlanNodePtr plan_with_triggers(BoundUpdate& update, PlanningContext& context) {
   UpdateNode write{assign_triggered_row(*triggers, first_new_column), update.check_constraints,
                    update.returning};
   write.returns_old_row = triggers->captures_rows();
+  write.relocates_moved_rows = triggers->relocates_moved_rows();
   KeyedScanBuilder scan(update.relation, 0, nullptr, context);
   PlanNodePtr relocation = prepare_relocation(update.relation, write);
+  if (write.relocates_moved_rows) {
+    auto& node = std::get<RelocateNode>(relocation->operation);
+    node.triggers = triggers;
+    node.policy_check = update.policies.update_check;
+    for (uint32_t index = 0; index < node.output_column_count; ++index) {
+      const Expression& output = *write.returning[index];
+      if (output.kind == ExpressionKind::kColumn && output.index < columns.size())
+        node.new_columns.emplace_back(index, output.index);
+    }
+  }
   for (Assignment& target : write.assignments) target.value = scan.localize_columns(target.value);
   for (ExpressionPtr& output : write.returning) output = scan.localize_columns(output);
   PlanNodePtr root =

@@ -75,17 +75,14 @@ def test_job_of_an_awaited_transaction_is_not_skipped(database, statement, is_di
 
 
 @pytest.mark.parametrize("output", [
-    "lock_queue()",
-    "pg_advisory_xact_lock(id)",
-    "nextval('attempts')",
     "(SELECT lock_queue())",
     "(SELECT id FROM queues WHERE id = jobs.id FOR UPDATE)",
     "CASE WHEN state = 0 THEN (SELECT id FROM queues FOR UPDATE) END",
 ])
-def test_select_list_precedes_skip_locked(database, output):
+def test_subquery_before_skip_locked_is_refused(database, output):
     """PostgreSQL evaluates `output` before it tries to lock the row, so the query is refused."""
     session = database.open_session()
-    session.run_query(f"{TABLES}; CREATE SEQUENCE attempts")
+    session.run_query(TABLES)
     for tables in ["jobs", "jobs JOIN (VALUES (0)) AS states (state) USING (state)"]:
         statement = f"SELECT id, {output} FROM {tables} FOR UPDATE OF jobs SKIP LOCKED"
         assert session.try_query(statement) == "ERROR 0A000"

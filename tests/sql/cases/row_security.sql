@@ -59,6 +59,12 @@ SELECT id FROM orders WHERE EXISTS (SELECT FROM refunds WHERE order_id = note::i
 WITH visible AS (SELECT note FROM orders UNION ALL SELECT note FROM orders) SELECT count(*) FROM visible WHERE note::int > 5;
 SELECT count(*) FROM owner_orders;
 SELECT count(*) FROM invoker_orders WHERE note::int > 0;
+SELECT id FROM orders WHERE note::int < 4 ORDER BY id FOR UPDATE;
+SELECT id FROM orders ORDER BY id LIMIT 2 FOR SHARE SKIP LOCKED;
+SELECT * FROM refunds JOIN orders ON order_id = note::int ORDER BY 1 FOR UPDATE;
+SELECT orders.id, refunds.id FROM orders LEFT JOIN refunds ON order_id = orders.id WHERE reject_secret(note) ORDER BY 1 LIMIT 3 FOR UPDATE OF orders;
+SELECT a.id, b.id FROM orders a, orders b WHERE a.note::int = b.note::int + 2 ORDER BY 1 FOR KEY SHARE;
+SELECT orders.id FROM refunds LEFT JOIN orders ON order_id = orders.id FOR UPDATE OF orders;
 COPY orders (tenant) TO STDOUT;
 CREATE TABLE copied AS SELECT * FROM orders;
 SELECT count(*) FROM copied;
@@ -93,7 +99,6 @@ SET ROLE policy_owner;
 CREATE POLICY own ON orders USING (tenant = current_setting('shop.tenant')::int);
 SET ROLE policy_tenant;
 SELECT trim(regexp_split_to_table(trim(:'statements', E'\n'), E'\n')) \gexec
-SELECT id FROM orders WHERE note::int < 4 ORDER BY id FOR UPDATE;
 \copy orders FROM '/dev/null'
 SET ROLE policy_owner;
 ALTER POLICY own ON orders USING (tenant IN (SELECT tenant FROM members WHERE member = current_user));
@@ -136,6 +141,8 @@ CREATE TRIGGER raise_id BEFORE INSERT ON orders FOR EACH ROW WHEN (NEW.note = 'r
 SET ROLE policy_tenant;
 SELECT id FROM orders ORDER BY 1;
 SELECT id FROM orders ORDER BY 1 FOR SHARE;
+SELECT a.id, b.id FROM orders a JOIN orders b ON a.id = b.id + 1 ORDER BY 1 FOR UPDATE OF a;
+SELECT a.id, b.id FROM orders a JOIN orders b ON a.id = b.id + 1 ORDER BY 1 FOR UPDATE;
 SELECT id FROM (SELECT * FROM invoker_orders) locked ORDER BY 1 FOR UPDATE;
 UPDATE orders SET note = 'all';
 UPDATE orders SET note = 'read' WHERE id > 0;

@@ -19,7 +19,9 @@ class TransitionRowSource final : public RowSource {
     co_await reader.load_row(row_index_);
     while (reader.has_row(row_index_)) {
       const std::span<Value> row = reader.get_row(row_index_++);
-      if ((get_row_event(row) & events_) == 0) continue;
+      if ((get_row_event(row) & events_) == 0 ||
+          has_omission(row, first_column_ == 0 ? kOmitsOldTransitionRow : kOmitsNewTransitionRow))
+        continue;
       std::ranges::move(row.subspan(first_column_, batch.get_column_count()),
                         batch.append_row().begin());
     }

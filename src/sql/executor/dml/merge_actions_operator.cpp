@@ -41,8 +41,11 @@ class MergeActionsOperator final : public Operator {
     }
     if (merge_.change_column_count == 0 || batch.get_row_count() == 0)
       batch.reset_rows(merge_.change_column_count);
-    for (size_t index = 0; index < batch.get_row_count(); ++index)
-      batch.get_row(index).back() = Value::from_integer(static_cast<int64_t>(get_outcome()));
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      Value& outcome = batch.get_row(index).back();
+      if (outcome.get_integer() != static_cast<int64_t>(ConflictOutcome::kMoveSkipped))
+        outcome = Value::from_integer(static_cast<int64_t>(get_outcome()));
+    }
     co_return write_ || !pending_writes_.empty() || !input_.is_exhausted();
   }
 

@@ -1,8 +1,11 @@
-// Inserts the rows that an UPDATE has deleted from their old shards.
+// Inserts the rows that an UPDATE has deleted from their old shards or partitions.
 
 #include <utility>
 
+#include "sql/executor/computation_step.h"
+#include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/dml/row_by_row_scope.h"
+#include "sql/executor/dml/trigger_operators.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/restrictions.h"
 #include "sql/executor/spill/row_spool.h"
@@ -15,7 +18,8 @@ namespace {
 class RelocateOperator final : public Operator {
  public:
   RelocateOperator(const PlanNode& node, OperatorPtr input, ExecutionContext& context)
-      : output_column_count_(std::get<RelocateNode>(node.operation).output_column_count),
+      : node_(std::get<RelocateNode>(node.operation)),
+        output_column_count_(node_.output_column_count),
         is_row_by_row_(node.is_row_by_row),
         // A stored function or a trigger runs between the rows, and a keyed write can pause for it.
         calls_between_rows_(is_row_by_row_ &&
@@ -40,9 +44,45 @@ class RelocateOperator final : public Operator {
   [[nodiscard]] std::span<Value> get_new_row(std::span<Value> row) const {
     return row.subspan(output_column_count_, get_relation().columns.size());
   }
-  [[nodiscard]] bool is_moved_row(std::span<Value> row) const {
-    return get_row_shard(get_relation(), get_new_row(row), context_.shard_count) !=
-           row.back().get_integer();
+  [[nodiscard]] bool has_other_shard(std::span<Value> row) const {
+    return get_relation().is_hash_distributed() &&
+           get_row_shard(get_relation(), get_new_row(row), context_.shard_count) !=
+               row.back().get_integer();
+  }
+  [[nodiscard]] bool has_other_partition(std::span<const Value> row) const {
+    return node_.triggers && node_.triggers->is_moved_row(row);
+  }
+
+  // Runs the BEFORE INSERT triggers for a row that has left its partition, and stores their result
+  // in `row`. Returns false if one of them skips the insertion.
+  Task<bool> fire_insert_triggers(std::span<Value> row) {
+    const TriggerSet& triggers = *node_.triggers;
+    const RelationDescriptor& table = get_relation();
+    const size_t column_count = table.columns.size();
+    const std::span<Value> change_row = row.first(triggers.count_change_columns());
+    const std::span<Value> new_row = get_new_row(row);
+    const bool is_inserted =
+        co_await fire_row_triggers(triggers, kInsertEvent, change_row, context_);
+    if (is_inserted) {
+      std::ranges::copy(change_row.subspan(column_count, column_count), new_row.begin());
+      for (size_t index = 0; index < column_count; ++index) {
+        if (!table.columns[index].is_generated) continue;
+        new_row[index] =
+            co_await evaluate_session_expression(*triggers.stored_values[index], new_row, context_);
+      }
+      if (node_.policy_check)
+        co_await evaluate_session_expression(*node_.policy_check, new_row, context_);
+      for (const auto& [output_index, column_index] : node_.new_columns)
+        row[output_index] = new_row[column_index];
+    } else {
+      change_row.back() = Value::from_integer(static_cast<int64_t>(ConflictOutcome::kMoveSkipped));
+      --context_.affected_row_count;
+    }
+    std::string changes;
+    encode_reference_changes(table, change_row.first(column_count),
+                             new_row.first(is_inserted ? column_count : 0), changes);
+    context_.pending_keys->add_reference_changes(changes);
+    co_return is_inserted;
   }
 
   Task<bool> relocate_next_row(RowBatch& batch) {
@@ -52,7 +92,8 @@ class RelocateOperator final : public Operator {
     batch.reset_rows(output_column_count_);
     for (size_t index = 0; index < input_rows.get_row_count(); ++index) {
       const std::span<Value> row = input_rows.get_row(index);
-      if (is_moved_row(row)) co_await insert_rows(create_single_row_operator(get_new_row(row)));
+      if (has_other_partition(row) ? co_await fire_insert_triggers(row) : has_other_shard(row))
+        co_await insert_rows(create_single_row_operator(get_new_row(row)));
       if (output_column_count_ > 0)
         std::ranges::move(row.first(output_column_count_), batch.append_row().begin());
     }
@@ -65,7 +106,8 @@ class RelocateOperator final : public Operator {
       has_more = co_await input_->read_batch(batch, kBatchRowCount);
       for (size_t index = 0; index < batch.get_row_count(); ++index) {
         const std::span<Value> row = batch.get_row(index);
-        if (is_moved_row(row)) moved_rows.get_spool()->append_row(get_new_row(row));
+        if (has_other_partition(row) ? co_await fire_insert_triggers(row) : has_other_shard(row))
+          moved_rows.get_spool()->append_row(get_new_row(row));
         if (output_column_count_ > 0)
           output_rows_.get_spool()->append_row(row.first(output_column_count_));
       }
@@ -92,6 +134,7 @@ class RelocateOperator final : public Operator {
       has_more = co_await insert->read_batch(batch, kBatchRowCount);
   }
 
+  const RelocateNode& node_;
   size_t output_column_count_;
   bool is_row_by_row_;
   bool calls_between_rows_;

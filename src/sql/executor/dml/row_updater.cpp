@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "sql/executor/dml/constraints.h"
-#include "sql/executor/partition_routing.h"
 #include "sql/executor/restrictions.h"
 #include "types/row_codec.h"
 
@@ -90,12 +89,20 @@ RowUpdater::RowUpdater(const RelationDescriptor& relation, std::span<const Assig
       })) {}
 
 void RowUpdater::compute_row(std::span<Value> row) {
+  assign_values(row);
+  check_row(row);
+}
+
+void RowUpdater::assign_values(std::span<Value> row) {
   if (compares_rows_) old_row_.assign(row.data(), row.data() + relation_.columns.size());
   apply_assignments(row);
   for (const auto& [index, value] : assignments_) {
     if (relation_.columns[index].is_generated)
       row[index] = evaluate_expression(*value, row, context_);
   }
+}
+
+void RowUpdater::check_row(std::span<const Value> row) {
   check_row_constraints(relation_, check_constraints_, row.first(relation_.columns.size()),
                         context_);
 }
@@ -103,7 +110,6 @@ void RowUpdater::compute_row(std::span<Value> row) {
 bool RowUpdater::update_row(ShardId shard_id, std::string_view key, std::span<Value> row) {
   row = row.first(relation_.columns.size());
   if (compares_rows_) {
-    if (relation_.partitioning) check_row_movement(relation_, decode_storage_number(key), row);
     encode_reference_changes(relation_, old_row_, row, context_.encoded_reference_changes);
     if (has_changed_key(relation_, old_row_, row)) return false;
   }

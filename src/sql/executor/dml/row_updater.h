@@ -34,6 +34,9 @@ class RowUpdater {
   // `row` starts with the relation's columns, which get the assigned values and are checked. This
   // can run as a ComputationStep.
   void compute_row(std::span<Value> row);
+  // The two steps of compute_row.
+  void assign_values(std::span<Value> row);
+  void check_row(std::span<const Value> row);
   // Takes the row of the last compute_row. Returns false if that has changed a key of the row, in
   // which case nothing is written until change_key.
   [[nodiscard]] bool update_row(ShardId shard_id, std::string_view key, std::span<Value> row);

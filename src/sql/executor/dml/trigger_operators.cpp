@@ -7,6 +7,7 @@
 #include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/dml/row_by_row_scope.h"
 #include "sql/executor/index/global_index_requests.h"
+#include "sql/executor/partition_routing.h"
 #include "sql/executor/spill/row_spool.h"
 #include "sql/plan/trigger_conditions.h"
 
@@ -70,8 +71,12 @@ const std::vector<std::shared_ptr<TriggerFunction>>& get_functions(const Trigger
       ->functions;
 }
 
+ConflictOutcome get_outcome(std::span<const Value> change_row) {
+  return static_cast<ConflictOutcome>(change_row.back().get_integer());
+}
+
 TriggerType get_change_event(const TriggerSet& triggers, std::span<const Value> change_row) {
-  const auto outcome = static_cast<ConflictOutcome>(change_row.back().get_integer());
+  const ConflictOutcome outcome = get_outcome(change_row);
   if (outcome == ConflictOutcome::kDeleted) return kDeleteEvent;
   if (outcome != ConflictOutcome::kNoConflict) return kUpdateEvent;
   return (triggers.events & kInsertEvent) != 0 ? kInsertEvent : triggers.events;
@@ -86,6 +91,19 @@ bool has_key_event(const RelationDescriptor& table, TriggerType event, std::span
       return true;
   }
   return false;
+}
+
+// For a BEFORE INSERT `trigger` whose result does not belong to `partition`, on which it has fired.
+SqlError make_rerouted_row_error(const RelationDescriptor& table, const TriggerDescriptor& trigger,
+                                 const Partition& partition) {
+  if (table.get_declaring_oid(trigger.partition_oid) == partition.oid) {
+    return {SqlState::kCheckViolation, R"(new row for relation "{}" violates partition constraint)",
+            partition.properties.name};
+  }
+  return SqlError(SqlState::kFeatureNotSupported,
+                  "moving row to another partition during a BEFORE FOR EACH ROW trigger is not "
+                  "supported")
+      .with_detail(fmt::format(R"(Trigger "{}" has changed the partition key.)", trigger.name));
 }
 
 class RowTriggerOperator final : public Operator {
@@ -111,6 +129,8 @@ class RowTriggerOperator final : public Operator {
         if (is_copy) error.row_ordinal = context_.services->find_copy_ordinal(/*skipped_count=*/0);
         throw;
       }
+      if (is_kept && event_ == kUpdateEvent && triggers_.is_moved_row(batch.get_row(index)))
+        is_kept = co_await start_movement(batch.get_row(index));
       if (is_kept) batch.move_row(index, kept_count++);
       if (is_copy && (!is_kept || is_view)) context_.services->take_copy_ordinal();
     }
@@ -120,6 +140,15 @@ class RowTriggerOperator final : public Operator {
   }
 
  private:
+  // Runs the BEFORE DELETE triggers for a row that leaves its partition. Returns false if one of
+  // them skips it.
+  Task<bool> start_movement(std::span<Value> row) {
+    const std::span<Value> change_row = row.first(triggers_.count_change_columns());
+    change_row.back() = Value::from_integer(static_cast<int64_t>(ConflictOutcome::kMovePending));
+    Row deletion(change_row.begin(), change_row.end());
+    co_return co_await fire_row_triggers(triggers_, kDeleteEvent, deletion, context_);
+  }
+
   const TriggerSet& triggers_;
   TriggerType event_;
   OperatorPtr input_;
@@ -170,6 +199,7 @@ class StatementTriggerOperator final : public Operator {
     started.push_back({node_.triggers, functions_,
                        triggers_.captures_rows() ? changed_rows_.get_spool() : nullptr,
                        std::vector<bool>(functions_.size())});
+    writes_row_by_row_ |= has_observable_movement();
     for (const TriggerType event : {kInsertEvent, kUpdateEvent, kDeleteEvent}) {
       for (size_t index = 0; index < functions_.size(); ++index) {
         const BoundTrigger& trigger = triggers_.triggers[index];
@@ -180,6 +210,26 @@ class StatementTriggerOperator final : public Operator {
         co_await call_trigger(*functions_[index], event, {}, context_);
       }
     }
+  }
+
+  // Whether the triggers of a row that moves to another partition could observe the batches.
+  [[nodiscard]] bool has_observable_movement() const {
+    bool can_move = triggers_.movement == TriggerSet::Movement::kByAssignment;
+    if (triggers_.movement == TriggerSet::Movement::kByTrigger) {
+      for (uint32_t index = 0; index < triggers_.relation->columns.size(); ++index) {
+        can_move |= triggers_.relation->partitioning.is_key_column(index) &&
+                    can_triggers_change_column(triggers_, index, context_);
+      }
+    }
+    for (size_t index = 0; can_move && index < functions_.size(); ++index) {
+      const BoundTrigger& trigger = triggers_.triggers[index];
+      if (!functions_[index]) continue;
+      if (trigger.matches_type(kBeforeTrigger | kRowTrigger, kInsertEvent) ||
+          (trigger.matches_type(kBeforeTrigger | kRowTrigger, kDeleteEvent) &&
+           !functions_[index]->is_row_local()))
+        return true;
+    }
+    return false;
   }
 
   // Replaces `batch` with the output for the next modified rows. The modification ends in a call
@@ -199,7 +249,11 @@ class StatementTriggerOperator final : public Operator {
     const bool captures_rows = triggers_.captures_rows();
     for (size_t index = 0; index < input_rows_.get_row_count(); ++index) {
       const std::span<Value> row = input_rows_.get_row(index);
-      if (captures_rows) co_await capture_row(row.first(triggers_.count_change_columns()));
+      if (captures_rows) {
+        const std::span<Value> change_row = row.first(triggers_.count_change_columns());
+        co_await capture_row(change_row);
+        if (get_outcome(change_row) == ConflictOutcome::kMoveSkipped) continue;
+      }
       if (node_.output_column_count > 0)
         std::ranges::move(row.last(node_.output_column_count), batch.append_row().begin());
     }
@@ -216,11 +270,35 @@ class StatementTriggerOperator final : public Operator {
     output_ = create_spool_operator(output_rows_.get_spool(), node_.output_column_count, context_);
   }
 
-  // Appends the change row `row` to TriggerEvents::rows, unless it has no event.
+  // Appends the events of the change row `row` to TriggerEvents::rows.
   Task<> capture_row(std::span<Value> row) {
     const TriggerType event = get_change_event(triggers_, row);
+    if (event == kUpdateEvent && triggers_.is_moved_row(row)) return capture_movement(row);
+    return append_event(row, event);
+  }
+
+  // As in PostgreSQL 15, the transition tables have an update for UPDATE, and a deletion and an
+  // insertion for MERGE. The keys that reference the row have an update if it still exists.
+  Task<> capture_movement(std::span<Value> row) {
+    constexpr EventOmissions kOmitsTransitionRows = kOmitsOldTransitionRow | kOmitsNewTransitionRow;
+    const bool is_merge = std::holds_alternative<MergeNode>(plan_node_.inputs[0]->operation);
+    const EventOmissions part_omissions = is_merge ? 0 : kOmitsTransitionRows;
+    EventOmissions update_omissions = kOmitsNewKeys | (is_merge ? kOmitsTransitionRows : 0);
+    if (get_outcome(row) == ConflictOutcome::kMoveSkipped) {
+      co_await append_event(row, kDeleteEvent, part_omissions);
+      update_omissions |= kOmitsOldKeys | kOmitsNewTransitionRow;
+    } else {
+      co_await append_event(row, kDeleteEvent, part_omissions | kOmitsOldKeys);
+      co_await append_event(row, kInsertEvent, part_omissions);
+    }
+    co_await append_event(row, kUpdateEvent, update_omissions, /*fires_triggers=*/false);
+  }
+
+  // Omits an event that no trigger and no key needs.
+  Task<> append_event(std::span<Value> row, TriggerType event, EventOmissions omissions = 0,
+                      bool fires_triggers = true) {
     std::string firing_flags(functions_.size(), 0);
-    for (size_t index = 0; index < functions_.size(); ++index) {
+    for (size_t index = 0; fires_triggers && index < functions_.size(); ++index) {
       const BoundTrigger& trigger = triggers_.triggers[index];
       if (!functions_[index] || !trigger.matches_type(kRowTrigger, event) ||
           !is_trigger_applicable(*triggers_.relation, *trigger.descriptor, event, row))
@@ -235,7 +313,7 @@ class StatementTriggerOperator final : public Operator {
         !has_key_event(*triggers_.relation, event, row))
       co_return;
     event_row_.assign(row.begin(), row.end());
-    event_row_.back() = Value::from_integer(event);
+    event_row_.back() = Value::from_integer(event | omissions);
     event_row_.push_back(Value::from_string(firing_flags));
     changed_rows_.get_spool()->append_row(event_row_);
     context_.pending_keys->record_changed_row(modification_index_);
@@ -290,6 +368,12 @@ Task<bool> fire_row_triggers(const TriggerSet& triggers, TriggerType event, std:
   for (size_t index = 0; index < relation.columns.size(); ++index) {
     if (relation.columns[index].is_generated) row[relation.columns.size() + index] = {};
   }
+  const Partition* partition = nullptr;
+  if (event == kInsertEvent && relation.is_partitioned()) {
+    partition = find_row_leaf(relation, row.subspan(relation.columns.size()));
+    // The insertion reports the error.
+    if (partition == nullptr) co_return true;
+  }
   const TriggerType kind =
       kRowTrigger | (relation.kind == RelationKind::kView ? kInsteadTrigger : kBeforeTrigger);
   for (size_t index = 0; index < functions.size(); ++index) {
@@ -300,6 +384,8 @@ Task<bool> fire_row_triggers(const TriggerSet& triggers, TriggerType event, std:
     if (trigger.condition && !co_await test_trigger_condition(*trigger.condition, row, context))
       continue;
     if (!co_await call_trigger(*functions[index], event, row, context)) co_return false;
+    if (partition != nullptr && partition != &find_trigger_partition(relation, event, row))
+      throw make_rerouted_row_error(relation, *trigger.descriptor, *partition);
   }
   co_return true;
 }

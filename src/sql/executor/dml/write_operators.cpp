@@ -10,6 +10,7 @@
 #include "sql/executor/dml/row_updater.h"
 #include "sql/executor/index/index_writer.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/partition_routing.h"
 #include "sql/executor/restrictions.h"
 #include "sql/plan/plan_traversal.h"
 #include "types/row_codec.h"
@@ -243,6 +244,7 @@ class UpdateOperator final : public Operator {
   UpdateOperator(const UpdateNode& node, const RelationDescriptor& relation, OperatorPtr input,
                  ExecutionContext& context)
       : node_(node),
+        relation_(relation),
         input_(std::move(input)),
         context_(context),
         updater_(relation, node.assignments, node.check_constraints, context),
@@ -257,12 +259,23 @@ class UpdateOperator final : public Operator {
       const std::span<Value> row = batch.get_row(index);
       const ShardId shard_id = get_scanned_shard(row);
       const std::string_view key = get_scanned_key(row);
+      bool is_relocated = false;
       const auto step = [&] {
         if (index_writer_.has_indexes() || reports_key_changes_)
           index_writer_.record_old_row(key, row);
-        updater_.compute_row(row);
+        updater_.assign_values(row);
+        const Partition* leaf =
+            node_.relocates_moved_rows ? find_row_leaf(relation_, row) : nullptr;
+        is_relocated = leaf != nullptr && leaf->storage_number != decode_storage_number(key);
+        if (!is_relocated) updater_.check_row(row);
       };
       co_await ComputationStep(context_, step);
+      if (is_relocated) {
+        co_await context_.access->upgrade_row_lock(shard_id, relation_.id, key);
+        context_.access->delete_relocated_row(shard_id, relation_.id, key);
+        co_await index_writer_.delete_entries(shard_id);
+        continue;
+      }
       if (!updater_.update_row(shard_id, key, row))
         co_await updater_.change_key(shard_id, key, row);
       if (index_writer_.has_indexes()) co_await index_writer_.update_entries(shard_id, row);
@@ -292,6 +305,7 @@ class UpdateOperator final : public Operator {
   }
 
   const UpdateNode& node_;
+  const RelationDescriptor& relation_;
   // For UpdateNode::returns_old_row, with which this operator evaluates RETURNING itself.
   std::unique_ptr<RowBatch> old_rows_;
   OperatorPtr input_;
