@@ -22,6 +22,7 @@ from harness.local_cluster import LocalCluster
 from harness.namespace_cluster import NamespaceCluster
 
 MOVES_PER_SECOND = 5
+APPLICATION_ROLE = "application"
 
 
 @dataclass
@@ -52,6 +53,21 @@ def get_endpoints(cluster: Cluster) -> list[str]:
         make_conninfo(sslmode="disable", **cluster.get_connection_parameters(index))
         for index in (0, 1)
     ]
+
+
+def create_application_role(endpoints: list[str]) -> list[str]:
+    """Returns the superuser's `endpoints` for a new role that may read and write all tables.
+
+    The role may also create the procedures of `bench run --mix=procedures`.
+    """
+    with psycopg.connect(endpoints[0], autocommit=True) as connection:
+        connection.execute(f"""
+            CREATE ROLE {APPLICATION_ROLE} LOGIN PASSWORD '{APPLICATION_ROLE}';
+            GRANT CREATE ON SCHEMA public TO {APPLICATION_ROLE};
+            GRANT SELECT, INSERT, UPDATE, DELETE ON ALL TABLES IN SCHEMA public
+                TO {APPLICATION_ROLE}""")
+    return [make_conninfo(endpoint, user=APPLICATION_ROLE, password=APPLICATION_ROLE)
+            for endpoint in endpoints]
 
 
 def list_workers(endpoint: str) -> list[str]:

@@ -2,7 +2,9 @@
 
 import argparse
 
-from common.cluster_setup import add_core_arguments, get_endpoints, run_default_cluster
+from common.cluster_setup import (
+    add_core_arguments, create_application_role, get_endpoints, run_default_cluster,
+)
 from harness.programs import REPOSITORY_ROOT, run_tessera
 from marketplace.mix_targets import run_loaded_postgres, run_mix
 
@@ -23,6 +25,8 @@ def main() -> None:
     parser.add_argument("--forms", nargs="+", choices=FORMS, default=list(FORMS))
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--buyers", type=int, default=1000000)
+    parser.add_argument("--superuser", action="store_true",
+                        help="log in as the superuser instead of an ordinary role")
     arguments = parser.parse_args()
     with run_default_cluster(arguments) as cluster, run_loaded_postgres(arguments) as postgres_uri:
         servers = {"tessera": get_endpoints(cluster), "postgres": [postgres_uri]}
@@ -32,6 +36,9 @@ def main() -> None:
                     for (name, endpoints), flags in zip(servers.items(), FORMS[form])]
 
         run_tessera("bench", "load", "-d", servers["tessera"][0], f"--buyers={arguments.buyers}")
+        if not arguments.superuser:
+            servers = {name: create_application_role(endpoints)
+                       for name, endpoints in servers.items()}
         measure_rates("warm-up", "uniform", WARMUP_SECONDS)
         for form in sorted(arguments.forms, key=list(FORMS).index):
             if form == "speculative":
