@@ -133,11 +133,6 @@ void reject_shared_changes(const RelationDescriptor& partition, const RelationDe
 }
 
 void validate_unique_key(const RelationDescriptor& root, const IndexDescriptor& index) {
-  if (index.partition_oid != 0 && is_global_index(root, index)) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   R"(global index "{}" on a partition is not supported)", index.name)
-        .with_hint("Include the distribution column, or create the index on the root table.");
-  }
   if (!index.is_unique) return;
   for (const uint32_t column :
        root.partitioning.list_key_columns(root.get_declaring_oid(index.partition_oid))) {
@@ -267,6 +262,16 @@ RelationDescriptor merge_partition(RelationDescriptor root, const RelationDescri
   }
   root.bound_expressions.insert(changed.bound_expressions.begin(), changed.bound_expressions.end());
   return root;
+}
+
+std::vector<RelationId> list_index_ids(const RelationDescriptor& root, uint32_t oid) {
+  std::vector<RelationId> ids{root.primary_key_index_id};
+  for (const IndexDescriptor& index : root.indexes) {
+    if (root.partitioning.is_within(oid, index.partition_oid) ||
+        root.partitioning.is_within(index.partition_oid, oid))
+      ids.push_back(index.id);
+  }
+  return ids;
 }
 
 void sort_checks_and_triggers(RelationDescriptor& root) {

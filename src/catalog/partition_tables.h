@@ -37,6 +37,9 @@ RelationDescriptor merge_partition(RelationDescriptor root, const RelationDescri
 // Returns the properties of a partition or of a table that becomes one.
 PartitionProperties get_partition_properties(const RelationDescriptor& table);
 
+// Returns the indexes that can have entries for the rows of the partition `oid`.
+std::vector<RelationId> list_index_ids(const RelationDescriptor& root, uint32_t oid);
+
 void sort_checks_and_triggers(RelationDescriptor& root);
 // Throws unless the keys, constraints and triggers of `root` are valid for its partitions.
 void validate_partitioned_table(const RelationDescriptor& root);

@@ -86,6 +86,8 @@ struct RetiredRows {
   uint32_t ancestor_oid = 0;
   // The bound of the removed child of `ancestor_oid`, if the rows were in one.
   std::optional<PartitionBound> bound{};
+  // The table's indexes at that time. A later one has no entries for the rows.
+  std::vector<RelationId> index_ids{};
 
   bool operator==(const RetiredRows&) const = default;
 };

@@ -118,6 +118,7 @@ std::string encode_partitioning(const Partitioning& partitioning, bool includes_
     entry.set_storage_number(rows.storage_number);
     entry.set_ancestor_oid(rows.ancestor_oid);
     if (rows.bound) encode_partition_bound(*rows.bound, *entry.mutable_bound());
+    entry.mutable_index_ids()->Add(rows.index_ids.begin(), rows.index_ids.end());
     stored.set_marker(std::string(kRetiredRowsMarker));
   }
   stored.set_next_storage_number(tree.next_storage_number);
@@ -147,6 +148,7 @@ Partitioning decode_partitioning(std::string_view bytes) {
     RetiredRows& rows =
         tree.retired_rows.emplace_back(entry.storage_number(), entry.ancestor_oid());
     if (entry.has_bound()) rows.bound = decode_partition_bound(entry.bound());
+    rows.index_ids.assign(entry.index_ids().begin(), entry.index_ids().end());
   }
   return Partitioning(std::move(tree));
 }

@@ -35,4 +35,16 @@ inline RelationDescriptor make_condition_owner(const RelationDescriptor& table,
           .references = table.references};
 }
 
+// Returns a descriptor for binding each of the list_query_texts of `entry`.
+inline std::vector<RelationDescriptor> list_query_owners(const RelationDescriptor& entry) {
+  std::vector<RelationDescriptor> owners;
+  if (!entry.get_query_text().empty()) owners.push_back(entry);
+  for (const PolicyDescriptor& policy : entry.policies) {
+    for (const ViewDefinition* condition : list_conditions(policy)) {
+      if (!condition->query.empty()) owners.push_back(make_condition_owner(entry, *condition));
+    }
+  }
+  return owners;
+}
+
 }  // namespace tessera

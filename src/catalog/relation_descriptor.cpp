@@ -623,14 +623,23 @@ void decode_entry_fields(const proto::StoredRelation& stored, RelationDescriptor
 
 }  // namespace
 
-std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor) {
+std::vector<std::string*> list_query_texts(RelationDescriptor& descriptor) {
   std::vector<std::string*> texts;
+  if (auto* view = std::get_if<ViewDefinition>(&descriptor.definition))
+    texts.push_back(&view->query);
+  if (descriptor.get_routine().has_bound_body)
+    texts.push_back(&std::get<RoutineDefinition>(descriptor.definition).body);
+  for (PolicyDescriptor& policy : descriptor.policies)
+    texts.insert(texts.end(), {&policy.using_condition.query, &policy.check_condition.query});
+  std::erase_if(texts, [](const std::string* text) { return text->empty(); });
+  return texts;
+}
+
+std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor) {
+  std::vector<std::string*> texts = list_query_texts(descriptor);
   const auto add_text = [&](std::string& text) {
     if (!text.empty()) texts.push_back(&text);
   };
-  if (auto* view = std::get_if<ViewDefinition>(&descriptor.definition)) add_text(view->query);
-  if (descriptor.get_routine().has_bound_body)
-    add_text(std::get<RoutineDefinition>(descriptor.definition).body);
   for (ColumnDescriptor& column : descriptor.columns) add_text(column.default_expression);
   for (CheckConstraint& check : descriptor.check_constraints) add_text(check.expression);
   for (auto& [key, expression] : descriptor.partition_defaults) add_text(expression);
@@ -639,10 +648,6 @@ std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor) {
     add_text(index.predicate);
   }
   for (TriggerDescriptor& trigger : descriptor.triggers) add_text(trigger.condition);
-  for (PolicyDescriptor& policy : descriptor.policies) {
-    add_text(policy.using_condition.query);
-    add_text(policy.check_condition.query);
-  }
   return texts;
 }
 

@@ -453,6 +453,11 @@ struct RelationDescriptor {
   [[nodiscard]] bool is_partitioned() const {
     return partitioning && !partitioning.get_partition(oid).is_leaf();
   }
+  // Whether `table_oid` is this table or one of its partitions, which have the same columns.
+  [[nodiscard]] bool contains_table(uint32_t table_oid) const {
+    return table_oid == oid || (partitioning.find_partition(table_oid) != nullptr &&
+                                partitioning.is_within(table_oid, oid));
+  }
   // These three take the `partition_oid` of an index, a constraint or a trigger.
   [[nodiscard]] uint32_t get_declaring_oid(uint32_t partition_oid) const {
     return partition_oid != 0 ? partition_oid : get_root_oid();
@@ -482,7 +487,9 @@ struct RelationDescriptor {
   }
 };
 
-// Returns the view's query, the bound body, and the expressions. None is empty.
+// Returns the view's query, the bound body, and the conditions of the policies. None is empty.
+std::vector<std::string*> list_query_texts(RelationDescriptor& descriptor);
+// Also returns the expressions.
 std::vector<std::string*> list_stored_texts(RelationDescriptor& descriptor);
 
 inline constexpr uint32_t kDescriptorFormatVersion = 6;

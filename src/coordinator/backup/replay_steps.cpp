@@ -1,5 +1,6 @@
 #include "coordinator/backup/replay_steps.h"
 
+#include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
 #include "coordinator/backup/backup_records.h"
 #include "coordinator/commands/ddl/table_loader.h"
@@ -35,22 +36,26 @@ IndexList bind_retained_indexes(const RelationDescriptor& table, const RelationD
 
 // A batch can delete the last rows of a partition that `table` no longer mentions. Adds those to
 // its retired rows, so that the indexes of single partitions still cover them.
-void retain_removed_partitions(RelationDescriptor& table, const Partitioning& stored) {
+void retain_removed_partitions(RelationDescriptor& table, const RelationDescriptor& stored_table) {
+  const Partitioning& stored = stored_table.partitioning;
   if (!table.partitioning || !stored) return;
   PartitionTree tree = table.partitioning.get_tree();
-  const auto retain_rows = [&](uint32_t storage_number, uint32_t oid) {
+  const auto retain_rows = [&](uint32_t storage_number, uint32_t oid,
+                               std::vector<RelationId> index_ids) {
     if (table.partitioning.find_leaf(storage_number) != nullptr ||
         std::ranges::count(tree.retired_rows, storage_number, &RetiredRows::storage_number) > 0)
       return;
     while (table.partitioning.find_partition(oid) == nullptr)
       oid = stored.get_partition(oid).parent_oid;
-    tree.retired_rows.push_back({storage_number, oid});
+    tree.retired_rows.push_back({storage_number, oid, std::nullopt, std::move(index_ids)});
   };
   for (const Partition& partition : stored.get_tree().partitions) {
-    if (partition.is_leaf()) retain_rows(partition.storage_number, partition.oid);
+    if (partition.is_leaf())
+      retain_rows(partition.storage_number, partition.oid,
+                  list_index_ids(stored_table, partition.oid));
   }
   for (const RetiredRows& rows : stored.get_tree().retired_rows)
-    retain_rows(rows.storage_number, rows.ancestor_oid);
+    retain_rows(rows.storage_number, rows.ancestor_oid, rows.index_ids);
   table.partitioning = Partitioning(std::move(tree));
 }
 
@@ -106,7 +111,7 @@ Task<> replay_rows(SessionContext& session, const BackupRequest::ReplayRows& req
         co_await session.catalog.find_entry(get_oid_key(*table), CatalogStore::Source::kCatalog);
     if (!stored || stored->id != table->id) throw make_undefined_table_error({.name = table->name});
     table->version = stored->version;
-    retain_removed_partitions(*table, stored->partitioning);
+    retain_removed_partitions(*table, *stored);
     co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
       task.indexes = bind_retained_indexes(*table, *stored, context);
     });

@@ -167,12 +167,9 @@ std::string write_stored_query(StatementState& state, const ast::Statement& stat
 }
 
 void add_call_aliases(RelationDescriptor& owner, uint32_t oid, const std::string& old_name) {
-  std::string* text = nullptr;
-  if (auto* view = std::get_if<ViewDefinition>(&owner.definition)) text = &view->query;
-  if (owner.get_routine().has_bound_body)
-    text = &std::get<RoutineDefinition>(owner.definition).body;
-  if (text != nullptr && mentions_object(*text, oid))
-    *text = write_call_aliases(*text, oid, old_name);
+  for (std::string* text : list_query_texts(owner)) {
+    if (mentions_object(*text, oid)) *text = write_call_aliases(*text, oid, old_name);
+  }
 }
 
 }  // namespace tessera

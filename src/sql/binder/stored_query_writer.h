@@ -10,7 +10,8 @@ std::string write_stored_query(StatementState& state, const ast::Statement& stat
                                RelationDescriptor& owner);
 
 // An output or a FROM item without an alias has the name of the function that it calls. Before the
-// function `oid` is renamed, this gives them the alias `old_name` in the query or body of `owner`.
+// function `oid` is renamed, this gives them the alias `old_name` in the list_query_texts of
+// `owner`.
 void add_call_aliases(RelationDescriptor& owner, uint32_t oid, const std::string& old_name);
 
 }  // namespace tessera

@@ -314,11 +314,14 @@ bool fails_without_primary_key(BindingContext context, const RelationDescriptor&
                                absl::FunctionRef<void(const BindingContext&)> bind_query) {
   if (table.primary_key.empty() || owner.get_query_text().find("GROUP BY") == std::string::npos)
     return false;
-  const auto keyless_table = std::make_shared<RelationDescriptor>(table);
-  keyless_table->primary_key.clear();
   std::vector entries(context.tables.begin(), context.tables.end());
-  std::ranges::replace_if(
-      entries, [&](const auto& entry) { return entry && entry->oid == table.oid; }, keyless_table);
+  for (auto& entry : entries) {
+    if (!entry || !table.contains_table(entry->oid)) continue;
+    const auto keyless_table =
+        std::make_shared<RelationDescriptor>(entry->oid == table.oid ? table : *entry);
+    keyless_table->primary_key.clear();
+    entry = keyless_table;
+  }
   context.tables = entries;
   try {
     bind_query(context);

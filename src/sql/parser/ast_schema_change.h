@@ -205,6 +205,8 @@ struct CreateTableAsStatement {
 
 struct CreateMaterializedViewStatement {
   CreateTableAsStatement table;
+  // As in CreateViewStatement.
+  std::string text;
 };
 
 struct RefreshStatement {

@@ -327,7 +327,8 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       ast::CreateTableAsStatement statement = convert_table_as(*create.into, create.query);
       statement.definition.if_not_exists = create.if_not_exists;
       if (create.objtype == OBJECT_TABLE) return {{std::move(statement)}};
-      return {{ast::CreateMaterializedViewStatement{std::move(statement)}}};
+      return {{ast::CreateMaterializedViewStatement{std::move(statement),
+                                                    std::string(converter_.source_)}}};
     }
     case T_RefreshMatViewStmt:
       return {{convert_refresh(cast_node<RefreshMatViewStmt>(node))}};

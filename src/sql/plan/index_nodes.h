@@ -24,8 +24,10 @@ struct BoundIndex {
   [[nodiscard]] bool needs_backfill_locks() const { return is_global || descriptor.is_unique; }
   [[nodiscard]] bool is_primary_key() const { return position == kPrimaryKey; }
   [[nodiscard]] bool covers_row(std::string_view row_key) const {
-    return !storage_numbers ||
-           std::ranges::binary_search(*storage_numbers, decode_storage_number(row_key));
+    if (!storage_numbers && omitted_numbers.empty()) return true;
+    const uint32_t number = decode_storage_number(row_key);
+    return (!storage_numbers || std::ranges::binary_search(*storage_numbers, number)) &&
+           !std::ranges::binary_search(omitted_numbers, number);
   }
 
   // An index in RelationDescriptor::indexes.
@@ -37,6 +39,8 @@ struct BoundIndex {
   ExpressionPtr predicate;
   // If the index belongs to only some partitions of the table: their numbers, in ascending order.
   std::optional<std::vector<uint32_t>> storage_numbers;
+  // Those of the RetiredRows that are older than the index, in ascending order.
+  std::vector<uint32_t> omitted_numbers;
 };
 
 // In the order in which unique violations are detected.

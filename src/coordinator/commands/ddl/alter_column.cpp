@@ -86,8 +86,10 @@ void clear_default_key_options(RelationDescriptor& table, uint32_t column_index,
     for (IndexKey& key : index.keys) {
       const bool is_column = key.column == column_index;
       if (!is_column && !mentions_column(key.expression, column_index)) continue;
-      if (!key.operator_class.ends_with("_pattern_ops") ||
-          (is_column && !index.is_unique && has_foreign_comparison(key.operator_class, new_type))) {
+      // An inverted index stores only a class that is not the default.
+      if (!index.is_inverted && (!key.operator_class.ends_with("_pattern_ops") ||
+                                 (is_column && !index.is_unique &&
+                                  has_foreign_comparison(key.operator_class, new_type)))) {
         key.operator_class.clear();
       }
       if (is_column && !key.collation.empty() &&
@@ -104,10 +106,9 @@ SqlError make_column_state_error(SqlState sqlstate, const RelationDescriptor& ta
   return {sqlstate, R"(column "{}" of relation "{}" {})", column, table.name, state};
 }
 
-// Keeps the value of the default of `column`, which is in `table` and is about to get `type`.
-void convert_default(const RelationDescriptor& table, ColumnDescriptor& column, DataType type,
-                     const BindingContext& context) {
-  std::string& text = column.default_expression;
+// Keeps the value of `text`, a default of `column`, which is in `table` and is about to get `type`.
+void convert_default(const RelationDescriptor& table, const ColumnDescriptor& column,
+                     std::string& text, DataType type, const BindingContext& context) {
   if (text.empty() || column.is_generated) return;
   // A literal has had the column's type.
   if (const ast::Expression literal = parse_stored_expression(table, text);
@@ -338,7 +339,10 @@ Task<> TableAlteration::change_column_type(const ast::AlterAction& action) {
         add_check_test(check, /*is_enforced=*/false);
     }
   }
-  convert_default(table_, column, type, context);
+  for (auto& [key, text] : table_.partition_defaults) {
+    if (key.second == index) convert_default(table_, column, text, type, context);
+  }
+  convert_default(table_, column, column.default_expression, type, context);
   column.type = type;
   column.is_escrow &= is_integer_type(type.id) || type.id == TypeId::kNumeric;
   retyped_columns_.push_back(index);

@@ -2,8 +2,8 @@
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/drop.h"
 #include "coordinator/commands/ddl/key_ddl.h"
-#include "coordinator/commands/ddl/materialized_views.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/policy_ddl.h"
 #include "coordinator/commands/ddl/table_alteration.h"
 #include "coordinator/commands/ddl/table_constraints.h"
 #include "coordinator/commands/indexes/index_ddl.h"
@@ -128,14 +128,13 @@ Task<> TableAlteration::drop_primary_key(bool is_cascading) {
   std::string object =
       fmt::format("constraint {} on {}", table_.primary_key_name, describe_entry(table_));
   const std::vector<DescriptorPtr> dependents = co_await find_dependents(session_, table_);
-  if (!dependents.empty()) {
+  if (!dependents.empty() || !table_.policies.empty()) {
     co_await store_changes();
     DropCascade cascade(is_cascading);
     std::vector<DescriptorPtr> dropped_views;
     for (const DescriptorPtr& view : dependents) {
       if (view->get_view().query.empty()) continue;
-      std::vector<DescriptorPtr> sources{make_query_view(*view)};
-      co_await session_.catalog.add_view_sources(sources, SessionCatalog::Source::kCatalog);
+      const std::vector<DescriptorPtr> sources = co_await load_query_entries(session_, view);
       if (!depends_on_primary_key(session_.create_binding_context(sources), *view, table_))
         continue;
       if (!co_await session_.catalog.lock_entry(get_oid_key(*view))) continue;
@@ -143,6 +142,8 @@ Task<> TableAlteration::drop_primary_key(bool is_cascading) {
       dropped_views.push_back(view);
     }
     co_await drop_entries(session_, std::move(dropped_views), cascade);
+    co_await reload_table();
+    co_await drop_primary_key_policies(session_, stored_, object, cascade);
     cascade.send_notice(session_);
     co_await reload_table();
     co_await drop_index_dependents(session_, stored_, table_.primary_key_oid,

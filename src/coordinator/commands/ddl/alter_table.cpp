@@ -103,7 +103,7 @@ Task<> alter_table(SessionContext& session, DescriptorPtr table,
                    std::span<const ast::AlterAction> actions) {
   session.deferred_events.reject_pending_events(*table, "ALTER TABLE");
   for (const ast::AlterAction& action : actions) {
-    if (table->partitioning) co_await check_partition_action(session, table, action);
+    if (table->partitioning) check_partition_action(*table, action);
   }
   TableAlteration alteration(session, std::move(table));
   co_await alteration.run_actions(actions);

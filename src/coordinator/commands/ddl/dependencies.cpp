@@ -99,6 +99,11 @@ Task<std::string> resolve_placeholder(SessionContext& session, RelationDescripto
   co_return format_placeholder({placeholder.kind, reference->oid});
 }
 
+bool depends_on_entry(const RelationDescriptor& dependent, const RelationDescriptor& entry) {
+  return std::ranges::any_of(list_dependencies(dependent),
+                             [&](uint32_t oid) { return entry.contains_table(oid); });
+}
+
 }  // namespace
 
 Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor& entry) {
@@ -137,7 +142,24 @@ Task<bool> lock_query_objects(SessionContext& session, std::span<const ast::Tabl
 Task<std::vector<DescriptorPtr>> find_dependents(SessionContext& session,
                                                  const RelationDescriptor& entry) {
   co_await session.catalog.lock_entry(get_oid_key(entry), EntryLock::kExclusive);
-  co_return co_await session.catalog.list_dependents(entry);
+  if (!entry.is_partitioned()) co_return co_await session.catalog.list_dependents(entry);
+  // One scan is faster than a lookup for each of many partitions.
+  std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
+  std::erase_if(entries, [&](const DescriptorPtr& other) {
+    return other->oid == entry.oid || !depends_on_entry(*other, entry);
+  });
+  co_return entries;
+}
+
+Task<std::vector<DescriptorPtr>> load_query_entries(SessionContext& session, DescriptorPtr entry) {
+  constexpr auto kSource = SessionCatalog::Source::kCatalog;
+  std::vector<DescriptorPtr> entries{entry};
+  for (const uint32_t oid : list_dependencies(*entry)) {
+    if (const DescriptorPtr used = co_await session.catalog.find_object(oid, kSource))
+      entries.push_back(make_queryable(used));
+  }
+  co_await session.catalog.add_view_sources(entries, kSource);
+  co_return entries;
 }
 
 Task<std::vector<DescriptorPtr>> lock_dependents(
@@ -149,19 +171,25 @@ Task<std::vector<DescriptorPtr>> lock_dependents(
     if (!predicate(*dependent)) continue;
     // The lock's previous holder can have dropped or replaced the dependent.
     DescriptorPtr locked = co_await session.catalog.lock_entry(get_oid_key(*dependent));
-    if (locked && list_dependencies(*locked).contains(entry.oid) && predicate(*locked))
+    if (locked && depends_on_entry(*locked, entry) && predicate(*locked))
       locked_entries.push_back(std::move(locked));
   }
   co_return locked_entries;
+}
+
+bool uses_table_column(std::span<const ViewSource> sources, const RelationDescriptor& table,
+                       uint32_t column_index) {
+  return std::ranges::any_of(sources, [&](const ViewSource& source) {
+    return table.contains_table(source.oid) &&
+           std::ranges::count(source.used_columns, column_index) > 0;
+  });
 }
 
 Task<std::vector<DescriptorPtr>> lock_column_views(SessionContext& session,
                                                    const RelationDescriptor& table,
                                                    uint32_t column_index) {
   const auto uses_column = [&](const RelationDescriptor& view) {
-    return std::ranges::any_of(view.get_sources(), [&](const ViewSource& source) {
-      return source.oid == table.oid && std::ranges::count(source.used_columns, column_index) > 0;
-    });
+    return uses_table_column(view.get_sources(), table, column_index);
   };
   co_return co_await lock_dependents(session, table, uses_column);
 }

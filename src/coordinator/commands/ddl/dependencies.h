@@ -13,14 +13,20 @@ Task<> resolve_relation_placeholders(SessionContext& session, RelationDescriptor
 // Keeps the objects that a new view or body names, and their columns, until it is recorded as their
 // dependent. Returns whether one of its relations is temporary.
 Task<bool> lock_query_objects(SessionContext& session, std::span<const ast::TableName> names);
-// Takes EntryLock::kExclusive on `entry`, and returns its dependents. DDL on one of them can hold
-// its own lock while it waits for that of `entry`, so a caller locks only those that it changes.
+// Returns BindingContext::tables for the list_query_owners of `entry`.
+Task<std::vector<DescriptorPtr>> load_query_entries(SessionContext& session, DescriptorPtr entry);
+// Takes EntryLock::kExclusive on `entry`, and returns its dependents and those of its partitions.
+// DDL on one of them can hold its own lock while it waits for that of `entry`, so a caller locks
+// only those that it changes.
 Task<std::vector<DescriptorPtr>> find_dependents(SessionContext& session,
                                                  const RelationDescriptor& entry);
 // The same, but locks and returns only the dependents that satisfy `predicate`.
 Task<std::vector<DescriptorPtr>> lock_dependents(
     SessionContext& session, const RelationDescriptor& entry,
     absl::FunctionRef<bool(const RelationDescriptor&)> predicate);
+// Whether one of `sources` is `table` or a partition of it, and uses the column.
+bool uses_table_column(std::span<const ViewSource> sources, const RelationDescriptor& table,
+                       uint32_t column_index);
 // Calls lock_dependents for the views and bodies that use a column of `table`.
 Task<std::vector<DescriptorPtr>> lock_column_views(SessionContext& session,
                                                    const RelationDescriptor& table,

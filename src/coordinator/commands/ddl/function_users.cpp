@@ -1,6 +1,6 @@
 #include "coordinator/commands/ddl/function_users.h"
 
-#include "catalog/object_dependencies.h"
+#include "catalog/policies.h"
 #include "catalog/routines.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/domains.h"
@@ -37,8 +37,8 @@ bool has_same_fields(TypeId old_type, TypeId type, bool allows_additions) {
          (allows_additions || fields.size() == old_fields.size());
 }
 
-// A view can select the fields of a function's result by name or by position. It sees no later
-// ones.
+// A view or a policy can select the fields of a function's result by name or by position. It sees
+// no later ones.
 void hide_added_fields(RelationDescriptor& view, const RelationDescriptor& function) {
   ObjectReference& reference =
       *std::ranges::find(view.references, function.oid, &ObjectReference::oid);
@@ -95,23 +95,21 @@ void preserve_call_names(RelationDescriptor& owner, const RelationDescriptor& fu
 }
 
 // An argument can be a row constructor, and a result can be compared with one.
-Task<> validate_query(SessionContext& session, DescriptorPtr owner,
-                      std::span<const std::string> changed_names) {
-  constexpr auto kSource = SessionCatalog::Source::kCatalog;
-  std::vector<DescriptorPtr> tables{owner};
-  for (const uint32_t oid : list_dependencies(*owner)) {
-    if (const DescriptorPtr entry = co_await session.catalog.find_object(oid, kSource))
-      tables.push_back(make_queryable(entry));
+Task<> validate_queries(SessionContext& session, DescriptorPtr entry,
+                        std::span<const std::string> changed_names) {
+  const std::vector<RelationDescriptor> owners = list_query_owners(*entry);
+  if (owners.empty()) co_return;
+  const std::vector<DescriptorPtr> tables = co_await load_query_entries(session, entry);
+  for (const RelationDescriptor& owner : owners) {
+    const auto bind_query = [&](const BindingContext& context) {
+      if (owner.kind == RelationKind::kRoutine)
+        return validate_bound_body(context, *entry, changed_names);
+      StatementState state(context);
+      state.adds_presence_markers = true;
+      expand_view(state, owner);
+    };
+    co_await run_unauthorized_binding(session, bind_query, tables);
   }
-  co_await session.catalog.add_view_sources(tables, kSource);
-  const auto bind_query = [&](const BindingContext& context) {
-    if (owner->kind == RelationKind::kRoutine)
-      return validate_bound_body(context, *owner, changed_names);
-    StatementState state(context);
-    state.adds_presence_markers = true;
-    expand_view(state, *owner);
-  };
-  co_await run_unauthorized_binding(session, bind_query, tables);
 }
 
 SqlError make_body_rename_error(std::string_view object, const RelationDescriptor& routine) {
@@ -141,7 +139,12 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function,
     RelationDescriptor changed = make_text_owner(*user);
     if (!is_schema_renamed) reject_new_overload(changed, *function);
     preserve_call_names(changed, *function);
-    if (!user->get_view().query.empty()) hide_added_fields(changed, *function);
+    const auto has_call = [&](const std::string* text) {
+      return mentions_object(*text, function->oid);
+    };
+    if (user->kind != RelationKind::kRoutine &&
+        std::ranges::any_of(list_query_texts(changed), has_call))
+      hide_added_fields(changed, *function);
     add_function_reference(*function, changed);
     if (user->kind != RelationKind::kTable && user->kind != RelationKind::kType) {
       if (changed != *user) co_await session.catalog.replace_entry(*user, std::move(changed));
@@ -171,13 +174,15 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function,
   }
 }
 
-Task<> validate_function_users(SessionContext& session, DescriptorPtr routine,
-                               std::span<const std::string> changed_names) {
-  std::vector<DescriptorPtr> users = co_await session.catalog.list_dependents(*routine);
-  users.push_back(co_await session.catalog.find_object(routine->oid));
+Task<> validate_query_users(SessionContext& session, DescriptorPtr entry,
+                            std::span<const std::string> changed_names) {
+  std::vector<DescriptorPtr> users = co_await session.catalog.list_dependents(*entry);
+  users.push_back(co_await session.catalog.find_object(entry->oid));
   for (const DescriptorPtr& user : users) {
+    // A view or a body that uses a changed column of a table has been refused.
+    if (entry->kind != RelationKind::kRoutine && user->policies.empty()) continue;
     try {
-      if (!user->get_query_text().empty()) co_await validate_query(session, user, changed_names);
+      co_await validate_queries(session, user, changed_names);
     } catch (const SqlError& error) {
       if (!is_compilation_error(error) && error.sqlstate != SqlState::kStalePlan) throw;
       throw SqlError(SqlState::kFeatureNotSupported,
@@ -188,11 +193,15 @@ Task<> validate_function_users(SessionContext& session, DescriptorPtr routine,
   }
 }
 
-Task<> reject_rename_in_bodies(SessionContext& session, const RelationDescriptor& entry) {
+Task<> reject_rename_in_bodies(SessionContext& session, const RelationDescriptor& entry,
+                               bool is_column) {
+  const auto is_renamed = [&](uint32_t oid) {
+    return is_column ? entry.contains_table(oid) : oid == entry.oid;
+  };
   for (const DescriptorPtr& dependent : co_await find_dependents(session, entry)) {
     const RoutineDefinition& routine = dependent->get_routine();
-    if (std::ranges::count(routine.sources, entry.oid, &ViewSource::oid) > 0 ||
-        std::ranges::count(routine.body_oids, entry.oid) > 0)
+    if (std::ranges::any_of(routine.sources, is_renamed, &ViewSource::oid) ||
+        std::ranges::any_of(routine.body_oids, is_renamed))
       throw make_body_rename_error(describe_entry(entry), *dependent);
   }
 }

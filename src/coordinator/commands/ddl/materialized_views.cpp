@@ -29,6 +29,17 @@ DescriptorPtr make_target_table(RelationDescriptor view) {
   return std::make_shared<RelationDescriptor>(std::move(view));
 }
 
+// Returns the query of `view` as an ordinary view in the schema "source", without an OID.
+DescriptorPtr make_query_view(const RelationDescriptor& view) {
+  return std::make_shared<RelationDescriptor>(RelationDescriptor{.name = view.name,
+                                                                 .columns = view.columns,
+                                                                 .schema = "source",
+                                                                 .kind = RelationKind::kView,
+                                                                 .definition = view.definition,
+                                                                 .owner_oid = view.owner_oid,
+                                                                 .references = view.references});
+}
+
 // Plans the insertion of the query's result into `view`, and locks the query's relations.
 Task<std::shared_ptr<const StatementPlan>> plan_row_insertion(SessionContext& session,
                                                               const RelationDescriptor& view,
@@ -101,7 +112,7 @@ Task<> insert_view(SessionContext& session, const ast::CreateMaterializedViewSta
   std::vector<std::string> column_names;
   for (const ast::ColumnDefinition& column : table.columns)
     column_names.push_back(column.name.name);
-  co_await bind_view_query(session, *statement.table.query, /*text=*/{}, column_names, sources,
+  co_await bind_view_query(session, *statement.table.query, statement.text, column_names, sources,
                            view);
   std::get<ViewDefinition>(view.definition).is_materialized = true;
   apply_relation_options(table.options, /*is_reset=*/false, view);
@@ -152,16 +163,6 @@ Task<> replace_rows(SessionContext& session, DescriptorPtr view) {
 }
 
 }  // namespace
-
-DescriptorPtr make_query_view(const RelationDescriptor& view) {
-  return std::make_shared<RelationDescriptor>(RelationDescriptor{.name = view.name,
-                                                                 .columns = view.columns,
-                                                                 .schema = "source",
-                                                                 .kind = RelationKind::kView,
-                                                                 .definition = view.definition,
-                                                                 .owner_oid = view.owner_oid,
-                                                                 .references = view.references});
-}
 
 Task<std::optional<uint64_t>> create_materialized_view(
     SessionContext& session, const ast::CreateMaterializedViewStatement& statement) {

@@ -6,9 +6,6 @@
 // A materialized view is a table whose descriptor has a ViewDefinition. Only REFRESH writes it.
 namespace tessera {
 
-// Returns the query of `view` as an ordinary view in the schema "source", without an OID.
-DescriptorPtr make_query_view(const RelationDescriptor& view);
-
 // Returns the number of stored rows, or nothing if the query did not run.
 Task<std::optional<uint64_t>> create_materialized_view(
     SessionContext& session, const ast::CreateMaterializedViewStatement& statement);

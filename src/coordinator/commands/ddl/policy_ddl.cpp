@@ -7,6 +7,7 @@
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/row_security.h"
+#include "sql/binder/view_binder.h"
 #include "sql/plan/stored_text.h"
 #include "types/record_type_scope.h"
 
@@ -81,11 +82,8 @@ void drop_policies(RelationDescriptor& table,
 }
 
 struct ColumnUseTest {
-  bool operator()(const ViewSource& source) const {
-    return source.oid == table_oid && std::ranges::count(source.used_columns, column_index) > 0;
-  }
   bool operator()(const ViewDefinition& condition) const {
-    return std::ranges::any_of(condition.sources, *this);
+    return uses_table_column(condition.sources, table, column_index);
   }
   bool operator()(const RelationDescriptor& user) const {
     return std::ranges::any_of(user.policies, [this](const PolicyDescriptor& policy) {
@@ -93,7 +91,7 @@ struct ColumnUseTest {
     });
   }
 
-  uint32_t table_oid;
+  const RelationDescriptor& table;
   uint32_t column_index;
 };
 
@@ -145,7 +143,7 @@ void drop_dependent_policies(RelationDescriptor& table, uint32_t oid, std::strin
 
 Task<> drop_column_policies(SessionContext& session, RelationDescriptor& table,
                             uint32_t column_index, std::string object, DropCascade& cascade) {
-  const ColumnUseTest uses_column{table.oid, column_index};
+  const ColumnUseTest uses_column{table, column_index};
   drop_policies(table, uses_column, object, cascade);
   const std::vector<DescriptorPtr> users = co_await lock_dependents(session, table, uses_column);
   for (const DescriptorPtr& user : users) {
@@ -155,9 +153,28 @@ Task<> drop_column_policies(SessionContext& session, RelationDescriptor& table,
   }
 }
 
+Task<> drop_primary_key_policies(SessionContext& session, DescriptorPtr table, std::string object,
+                                 DropCascade& cascade) {
+  std::vector<DescriptorPtr> users = co_await find_dependents(session, *table);
+  users.push_back(table);
+  for (const DescriptorPtr& listed : users) {
+    if (listed->policies.empty()) continue;
+    const DescriptorPtr user = co_await session.catalog.lock_entry(get_oid_key(*listed));
+    if (!user) continue;
+    const std::vector<DescriptorPtr> entries = co_await load_query_entries(session, user);
+    const auto needs_key = [&](const ViewDefinition& condition) {
+      return depends_on_primary_key(session.create_binding_context(entries),
+                                    make_condition_owner(*user, condition), *table);
+    };
+    RelationDescriptor changed = *user;
+    drop_policies(changed, needs_key, object, cascade);
+    if (changed != *user) co_await store_table_version(session, user, std::move(changed));
+  }
+}
+
 Task<> reject_policy_column(SessionContext& session, const RelationDescriptor& table,
                             uint32_t column_index) {
-  const ColumnUseTest uses_column{table.oid, column_index};
+  const ColumnUseTest uses_column{table, column_index};
   const std::vector<DescriptorPtr> users = co_await lock_dependents(session, table, uses_column);
   if (users.empty() && !uses_column(table)) co_return;
   throw SqlError(SqlState::kFeatureNotSupported,

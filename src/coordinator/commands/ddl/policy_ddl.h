@@ -19,6 +19,9 @@ void drop_dependent_policies(RelationDescriptor& table, uint32_t oid, std::strin
 // Drops the policies of all tables that use a column of `table`, which the caller stores.
 Task<> drop_column_policies(SessionContext& session, RelationDescriptor& table,
                             uint32_t column_index, std::string object, DropCascade& cascade);
+// Drops the policies of all tables whose GROUP BY needs the primary key of `table`.
+Task<> drop_primary_key_policies(SessionContext& session, DescriptorPtr table, std::string object,
+                                 DropCascade& cascade);
 // Throws 0A000 if a policy uses the column.
 Task<> reject_policy_column(SessionContext& session, const RelationDescriptor& table,
                             uint32_t column_index);

@@ -16,6 +16,14 @@ namespace {
 // The deadlock detector does not know that the caller's transaction waits for the probe.
 constexpr Duration kProbeLockTimeout = 1s;
 
+// Some shards can lack the relation that scans name after an ATTACH, and a rewrite drops it.
+void clear_attachment_id(RelationDescriptor& table) {
+  if (!table.partitioning) return;
+  PartitionTree tree = table.partitioning.get_tree();
+  tree.attachment_id = 0;
+  table.partitioning = Partitioning(std::move(tree));
+}
+
 }  // namespace
 
 std::vector<StoredRelation> list_stored_relations(const LoopContext& loop,
@@ -34,6 +42,7 @@ RelationDescriptor select_relation_shard(RelationDescriptor relation, ShardId sh
   relation.version = kAnyRelationVersion;
   relation.placement = {.shard_id = shard_id};
   relation.indexes.clear();
+  clear_attachment_id(relation);
   return relation;
 }
 
@@ -43,6 +52,8 @@ RelationDescriptor strip_table(RelationDescriptor table) {
   table.triggers.clear();
   table.foreign_keys.clear();
   table.referencing_keys.clear();
+  table.definition = {};
+  clear_attachment_id(table);
   return table;
 }
 

@@ -23,7 +23,7 @@ std::vector<StoredRelation> list_stored_relations(const LoopContext& loop,
 RelationDescriptor select_relation_shard(RelationDescriptor relation, ShardId shard_id);
 
 // Returns a descriptor for writing the rows of `table` without its secondary indexes, checks,
-// foreign keys and triggers.
+// foreign keys and triggers. It is an ordinary table even if `table` is a materialized view.
 RelationDescriptor strip_table(RelationDescriptor table);
 
 // Whether all of `shard_ids` have `relation`. Version 0 means that it does not exist. Uses a

@@ -34,7 +34,7 @@ Task<> move_entry(SessionContext& session, DescriptorPtr entry, QualifiedName na
   if (entry->kind == RelationKind::kRoutine && name.name != entry->name)
     add_call_aliases(changed, entry->oid, entry->name);
   const DescriptorPtr moved = co_await store_entry(session, entry, std::move(changed));
-  co_await reject_rename_in_bodies(session, *entry);
+  co_await reject_rename_in_bodies(session, *entry, /*is_column=*/false);
   if (moved->kind == RelationKind::kRoutine)
     co_await update_function_users(session, moved, is_schema_renamed);
   co_await follow_type_rename(session, moved);
@@ -100,7 +100,7 @@ Task<> rename_column(SessionContext& session, DescriptorPtr entry, std::string o
   changed.columns[*index].name = new_name;
   if (const auto expiry = parse_row_expiry(*entry); expiry && expiry->column_index == *index)
     changed.options[std::string(kExpiryColumnOption)] = new_name;
-  co_await reject_rename_in_bodies(session, *entry);
+  co_await reject_rename_in_bodies(session, *entry, /*is_column=*/true);
   entry = co_await store_entry(session, entry, std::move(changed));
   co_await follow_type_rename(session, std::move(entry));
 }

@@ -33,8 +33,13 @@ Task<> drop_unused_relation(SessionContext& session, const RelationDescriptor& r
 // a repair has returned to the source. Sets `is_waiting` if a replica is behind, and does not wait
 // for replicas if it is set.
 Task<> remove_rewrite(SessionContext& session, const RewriteRecord& record, bool& is_waiting) {
-  const DescriptorPtr table =
-      co_await session.catalog.find_object(record.source.oid, SessionCatalog::Source::kCatalog);
+  constexpr auto kSource = SessionCatalog::Source::kCatalog;
+  DescriptorPtr table = co_await session.catalog.find_object(record.source.oid, kSource);
+  // The partition can be detached, and its root dropped, between the two reads.
+  while (table && table->is_partition()) {
+    table = co_await session.catalog.find_object(table->get_root_oid(), kSource);
+    if (!table) table = co_await session.catalog.find_object(record.source.oid, kSource);
+  }
   // A dropped table needs no rows, even if an abandonment loses its DROP TABLE.
   if (table) {
     if (is_waiting) co_return;

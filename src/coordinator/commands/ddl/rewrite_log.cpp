@@ -224,7 +224,7 @@ std::vector<RewriteRecord> list_values(std::map<int64_t, RewriteRecord> records)
 
 bool RewriteRecord::changes_shards() const {
   const uint32_t index = source.placement.distribution_column;
-  return source.placement != target.placement ||
+  return is_transfer() || source.placement != target.placement ||
          (source.is_hash_distributed() &&
           (new_values.contains(index) || source.columns[index].type != target.columns[index].type));
 }
@@ -263,6 +263,10 @@ Task<> retire_rewritten_relation(SessionContext& session, RewriteRecord record, 
   record.transaction_timestamp = session.transaction.get_format_context().transaction_timestamp;
   co_await insert_record(session, record, list_rewrite_shards(session.loop, record));
   if (record.changes_shards()) co_await share_preceding_records(session, source);
+}
+
+Task<> add_transfer_record(SessionContext& session, const RewriteRecord& record) {
+  return insert_record(session, record, list_rewrite_shards(session.loop, record));
 }
 
 Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,

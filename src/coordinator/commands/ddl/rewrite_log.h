@@ -16,6 +16,8 @@
 namespace tessera {
 
 struct RewriteRecord {
+  // Whether `source` and `target` belong to different tables: see transferred_rows.h.
+  [[nodiscard]] bool is_transfer() const { return source.oid != target.oid; }
   // Whether a row can be on different shards in `source` and `target`.
   [[nodiscard]] bool changes_shards() const;
   // Whether neither relation has a primary key, so that rows keep their generated keys. Releases up
@@ -50,6 +52,8 @@ bool needs_rewrite_record(const SessionContext& session, const RelationDescripto
 // the indexes of its source and gives the source kRetiredRelationVersion. Only drops the source and
 // the manifest if the table needs no record, or is redistributed without `has_rows`.
 Task<> retire_rewritten_relation(SessionContext& session, RewriteRecord record, bool has_rows);
+// Only stores `record`, which is a transfer.
+Task<> add_transfer_record(SessionContext& session, const RewriteRecord& record);
 
 // Returns the rewrites of `table` that any shard has recorded, in any order.
 Task<std::vector<RewriteRecord>> list_table_rewrites(SessionContext& session,

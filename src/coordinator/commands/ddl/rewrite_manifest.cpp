@@ -36,7 +36,10 @@ RelationDescriptor describe_manifest(const RewriteRecord& record, ManifestKind k
   manifest.triggers.clear();
   manifest.foreign_keys.clear();
   manifest.referencing_keys.clear();
+  manifest.definition = {};
   if (kind == ManifestKind::kRows) return manifest;
+  manifest.partitioning = {};
+  manifest.partition_defaults.clear();
   manifest.check_constraints.clear();
   for (uint32_t index = 0; index < manifest.columns.size(); ++index) {
     if (index != manifest.placement.distribution_column)

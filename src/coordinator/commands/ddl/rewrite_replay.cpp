@@ -36,7 +36,10 @@ bool has_same_links(const RelationDescriptor& left, const RelationDescriptor& ri
          std::ranges::equal(left.foreign_keys, right.foreign_keys, {}, &ForeignKey::name,
                             &ForeignKey::name) &&
          left.referencing_keys.size() == right.referencing_keys.size() &&
-         left.triggers.size() == right.triggers.size();
+         left.triggers.size() == right.triggers.size() &&
+         std::ranges::equal(left.partitioning.get_tree().partitions,
+                            right.partitioning.get_tree().partitions, {}, &Partition::oid,
+                            &Partition::oid);
 }
 
 // Whether the catalog's other entries stay valid if `changed` replaces `table`.
@@ -215,6 +218,7 @@ const RewriteRecord* RewriteReplay::find_record(RelationDescriptor RewriteRecord
   // A source has a second rewrite, with a higher id, if a repair has undone the first.
   const RewriteRecord* found = nullptr;
   for (const RewriteRecord& record : records_) {
+    if (record.is_transfer()) continue;
     if ((record.*side).id == id && (found == nullptr || record.target.id > found->target.id))
       found = &record;
   }

@@ -21,6 +21,7 @@
 #include "coordinator/commands/ddl/rewrite_replay.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/commands/ddl/transferred_rows.h"
 #include "coordinator/commands/indexes/index_upgrade.h"
 #include "coordinator/commands/indexes/index_verification.h"
 #include "coordinator/commands/utility_runner.h"
@@ -150,11 +151,15 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
   RewriteReplay replay(session, *table, records, violations);
   if (method.rows != RowRepair::kSave) co_await replay.adopt_later_definition();
   co_await replay.find_steps();
+  const std::vector<TransferredRows> transfers =
+      co_await find_transferred_rows(session, replay.get_table(), records);
+  bool lacks_rows = false;
   for (const StoredRelation& relation : list_stored_relations(session.loop, replay.get_table())) {
     const size_t empty_count =
         co_await force_relation_version(session, relation.version, relation.shard_ids);
     if (relation.version.relation_id == replay.get_table().id && empty_count > 0 &&
         !replay.has_complete_source()) {
+      lacks_rows = true;
       spdlog::warn(R"(table "{}" lacks rows on up to {} shards, because a replacement of its )"
                    "storage was lost there or in the catalog",
                    table->name, empty_count);
@@ -168,10 +173,16 @@ Task<DescriptorPtr> repair_table_storage(SessionContext& session, DescriptorPtr 
                 ? replay.save_earlier_rows()
                 : replay.copy_rows(method.rows == RowRepair::kReplayConvertibleRows));
   co_await replay.save_rows_of_lost_repair();
+  for (const auto& [relation, shard_ids] : transfers) {
+    co_await save_unconverted_rows(session, *table, relation, shard_ids,
+                                   violations.get_saved_types());
+  }
   co_await replay.save_later_rows();
   // remove_retired_relations drops the relations of the records that the catalog's shard has.
   for (const RewriteRecord& record : records) co_await add_rewrite_to_catalog(session, record);
   RelationDescriptor changed = *table;
+  if (lacks_rows && changed.is_materialized_view())
+    std::get<ViewDefinition>(changed.definition).is_populated = false;
   violations.relax_constraints(changed);
   // The last method must succeed even if a generated column's expression fails.
   if (method.indexes != IndexRepair::kKeepRows) co_await compute_derived_values(session, *table);
@@ -362,7 +373,7 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
 
 Task<DescriptorPtr> discard_pending_replay(SessionContext& session, DescriptorPtr entry) {
   if (session.loop.cluster_view.get_map().abandonment_version == 0 ||
-      entry->kind != RelationKind::kTable || !is_shared_relation(entry) ||
+      entry->kind != RelationKind::kTable || !is_shared_relation(entry) || entry->is_partition() ||
       session.catalog.has_changed_entry(*entry) ||
       session.access_share_locks.has_shard_lock(entry->oid, LockMode::kAccessExclusive))
     co_return entry;
@@ -378,7 +389,7 @@ Task<DescriptorPtr> discard_pending_replay(SessionContext& session, DescriptorPt
   add_relation(*entry);
   // remove_retired_relations drops their sources and manifests.
   for (const RewriteRecord& record : co_await list_table_rewrites(session, *entry)) {
-    add_relation(record.target);
+    if (!record.is_transfer()) add_relation(record.target);
     co_await add_rewrite_to_catalog(session, record);
   }
   const std::vector<ShardId> shard_ids = list_all_shards(session.loop.cluster_view);

@@ -61,7 +61,11 @@ Task<std::vector<DescriptorPtr>> lock_type_users(SessionContext& session, Descri
   for (size_t index = 0; index < entries.size(); ++index) {  // NOLINT(modernize-loop-convert)
     const DescriptorPtr used = entries[index];
     const auto is_user = [&](const RelationDescriptor& user) {
-      return uses_entry_type(user, *used);
+      if (index == 0) return uses_entry_type(user, *used);
+      // The row types of its partitions contain the same types.
+      return std::ranges::any_of(list_used_types(user), [&](TypeId type) {
+        return used->contains_table(get_type_entry_oid(type));
+      });
     };
     const std::vector<DescriptorPtr> users = co_await lock_dependents(session, *used, is_user);
     for (const DescriptorPtr& user : users) {
@@ -177,8 +181,8 @@ Task<std::vector<DescriptorPtr>> update_type_users(SessionContext& session, Desc
     if (user->kind == RelationKind::kTable) tables.push_back(std::move(updated));
   }
   for (const DescriptorPtr& user : users) {
-    if (user->kind == RelationKind::kRoutine && update.changes_attributes())
-      co_await validate_function_users(session, user, update.get_changed_names());
+    if (update.changes_attributes())
+      co_await validate_query_users(session, user, update.get_changed_names());
   }
   co_return tables;
 }
@@ -223,7 +227,20 @@ Task<> follow_type_rename(SessionContext& session, DescriptorPtr entry) {
 }
 
 Task<> follow_row_type_change(SessionContext& session, DescriptorPtr table) {
-  co_await update_type_users(session, std::move(table));
+  co_await update_type_users(session, table);
+  if (!table->is_partitioned()) co_return;
+  std::set<uint32_t> partition_oids;
+  for (const DescriptorPtr& user : co_await find_dependents(session, *table)) {
+    for (const TypeId type : list_used_types(*user)) {
+      const uint32_t oid = get_type_entry_oid(type);
+      if (oid != table->oid && table->contains_table(oid)) partition_oids.insert(oid);
+    }
+  }
+  for (const uint32_t oid : partition_oids) {
+    DescriptorPtr partition =
+        co_await session.catalog.lock_entry(session.catalog.make_oid_key(oid));
+    co_await update_type_users(session, std::move(partition));
+  }
 }
 
 }  // namespace tessera

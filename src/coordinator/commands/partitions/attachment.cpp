@@ -7,6 +7,7 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "coordinator/commands/ddl/transferred_rows.h"
 #include "coordinator/commands/partitions/partition_bounds.h"
 #include "coordinator/commands/partitions/partition_ddl.h"
 #include "coordinator/commands/partitions/table_grafting.h"
@@ -190,8 +191,13 @@ Task<> attach_partition(SessionContext& session, DescriptorPtr parent,
   if (has_rows || co_await has_committed_entry(session, *table)) tree.attachment_id = allocate_id();
   co_await session.catalog.delete_entry(*table);
   co_await store_partition_tree(session, root, changed, std::move(tree));
-  if (has_rows) co_await copy_attached_rows(session, *table);
-  co_await drop_from_shards(session, *table);
+  if (has_rows) {
+    co_await copy_attached_rows(session, *table);
+    const DescriptorPtr stored_root = co_await lock_root_table(session, *root);
+    co_await retire_attached_table(session, *table, *stored_root);
+  } else {
+    co_await drop_from_shards(session, *table);
+  }
   if (has_same_indexes) co_return;
   // The referenced tables have copies of the keys, with the former column indexes.
   for (const ForeignKey& key : changed.foreign_keys) {
@@ -223,8 +229,11 @@ Task<> detach_partition(SessionContext& session, DescriptorPtr parent, const ast
   assign_relation_id(session, table);
   co_await bind_table_expressions(session, table);
   const auto plan = co_await plan_row_copy(session, *partition, table, {});
-  if (co_await load_new_table(session, table, plan) > 0)
+  if (co_await load_new_table(session, table, plan) > 0) {
     co_await reject_streamed_table(session, table, "detaching a partition with rows");
+    const DescriptorPtr root = co_await lock_root_table(session, *partition);
+    co_await record_detached_table(session, *root, table);
+  }
   co_await drop_partition(session, partition);
   const DescriptorPtr detached = co_await session.catalog.insert_entry(std::move(table));
   co_await session.deferred_events.verify_table_keys(detached);

@@ -1,12 +1,9 @@
 #include "coordinator/commands/partitions/partition_ddl.h"
 
-#include "catalog/entry_types.h"
 #include "catalog/partition_tables.h"
-#include "catalog/policies.h"
 #include "catalog/row_expiry.h"
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/alter_table.h"
-#include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/partitions/partition_bounds.h"
 #include "coordinator/commands/partitions/retired_rows.h"
@@ -40,27 +37,6 @@ std::vector<ast::AlterAction> list_creation_actions(const ast::CreateTableStatem
       !constraints.checks.empty() || !constraints.foreign_keys.empty())
     actions.push_back({.kind = ActionKind::kAddConstraint, .constraints = constraints});
   return actions;
-}
-
-// Objects that use a partition do not follow the changes of its root's columns.
-Task<> reject_partition_users(SessionContext& session, const RelationDescriptor& root,
-                              std::optional<uint32_t> column_index) {
-  co_await session.catalog.lock_entry(get_oid_key(root), EntryLock::kExclusive);
-  const auto is_partition = [&](uint32_t oid) {
-    return oid != root.oid && root.partitioning.find_partition(oid) != nullptr;
-  };
-  const auto uses_column = [&](const ViewSource* source) {
-    return is_partition(source->oid) && std::ranges::count(source->used_columns, column_index) > 0;
-  };
-  const std::vector<DescriptorPtr> entries = co_await session.catalog.list_entries();
-  for (const DescriptorPtr& entry : entries) {
-    if (std::ranges::none_of(list_query_sources(*entry), uses_column) &&
-        std::ranges::none_of(list_used_types(*entry), is_partition, get_type_entry_oid))
-      continue;
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   R"(changing a column of table "{}" is not supported while {} uses a partition)",
-                   root.name, describe_entry(*entry));
-  }
 }
 
 }  // namespace
@@ -160,14 +136,16 @@ Task<> drop_partition(SessionContext& session, DescriptorPtr partition) {
   const Partitioning& partitioning = root->partitioning;
   const Partition& removed = partitioning.get_partition(partition->oid);
   const auto is_removed = [&](uint32_t oid) { return partitioning.is_within(oid, removed.oid); };
+  const std::vector<RelationId> index_ids = list_index_ids(*root, removed.oid);
   PartitionTree tree = partitioning.get_tree();
   for (RetiredRows& rows : tree.retired_rows) {
-    if (is_removed(rows.ancestor_oid))
-      rows = {rows.storage_number, removed.parent_oid, removed.bound};
+    if (!is_removed(rows.ancestor_oid)) continue;
+    rows.ancestor_oid = removed.parent_oid;
+    rows.bound = removed.bound;
   }
   for (const uint32_t number :
        partitioning.list_storage_numbers(removed.oid, PartitionScope::kSubtree))
-    tree.retired_rows.push_back({number, removed.parent_oid, removed.bound});
+    tree.retired_rows.push_back({number, removed.parent_oid, removed.bound, index_ids});
   std::erase_if(tree.partitions, [&](const Partition& other) { return is_removed(other.oid); });
   RelationDescriptor changed = *root;
   erase_partition_objects(changed, is_removed);
@@ -184,31 +162,29 @@ Task<> truncate_partition(SessionContext& session, DescriptorPtr partition) {
   }
   const DescriptorPtr root = co_await lock_root_table(session, *partition);
   PartitionTree tree = root->partitioning.get_tree();
+  const std::vector<RelationId> index_ids = list_index_ids(*root, partition->oid);
   for (Partition& leaf : tree.partitions) {
     if (!leaf.is_leaf() || !root->partitioning.is_within(leaf.oid, partition->oid)) continue;
-    tree.retired_rows.push_back(
-        {std::exchange(leaf.storage_number, tree.next_storage_number++), leaf.oid});
+    tree.retired_rows.push_back({std::exchange(leaf.storage_number, tree.next_storage_number++),
+                                 leaf.oid, std::nullopt, index_ids});
   }
   co_await store_partition_tree(session, root, *root, std::move(tree));
 }
 
-Task<> check_partition_action(SessionContext& session, DescriptorPtr table,
-                              const ast::AlterAction& action) {
+void check_partition_action(const RelationDescriptor& table, const ast::AlterAction& action) {
   using enum ast::AlterAction::Kind;
   const bool changes_column = action.kind == kDropColumn || action.kind == kAlterType;
-  const std::optional<uint32_t> column_index = table->find_column(action.name);
+  const std::optional<uint32_t> column_index = table.find_column(action.name);
   if (changes_column && column_index &&
-      (table->is_partition() || table->partitioning.is_key_column(*column_index))) {
+      (table.is_partition() || table.partitioning.is_key_column(*column_index))) {
     throw SqlError(SqlState::kInvalidTableDefinition, R"(cannot {} {} column "{}")",
                    action.kind == kDropColumn ? "drop" : "alter",
-                   table->is_partition() ? "inherited" : "partition key", action.name);
+                   table.is_partition() ? "inherited" : "partition key", action.name);
   }
-  if (table->is_partition() && action.kind == kAddColumn)
+  if (table.is_partition() && action.kind == kAddColumn)
     throw SqlError(SqlState::kWrongObjectType, "cannot add column to a partition");
-  if (action.kind == kAddIdentity) reject_partition(*table, "an identity column");
-  if (action.constraints.index_constraint) reject_partitioned_table(*table, "USING INDEX");
-  if (!table->is_partition() && (changes_column || action.kind == kAddColumn))
-    co_await reject_partition_users(session, *table, changes_column ? column_index : std::nullopt);
+  if (action.kind == kAddIdentity) reject_partition(table, "an identity column");
+  if (action.constraints.index_constraint) reject_partitioned_table(table, "USING INDEX");
 }
 
 void apply_to_partitions(const ast::AlterAction& action, RelationDescriptor& table) {

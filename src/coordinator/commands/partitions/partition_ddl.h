@@ -18,8 +18,7 @@ Task<> drop_partition(SessionContext& session, DescriptorPtr partition);
 Task<> truncate_partition(SessionContext& session, DescriptorPtr partition);
 
 // Throws unless ALTER TABLE can run `action` on `table`, which has a Partitioning.
-Task<> check_partition_action(SessionContext& session, DescriptorPtr table,
-                              const ast::AlterAction& action);
+void check_partition_action(const RelationDescriptor& table, const ast::AlterAction& action);
 // Applies `action` to the defaults and NOT NULL constraints that the partitions of `table` have of
 // their own. Call it before the action changes `table`.
 void apply_to_partitions(const ast::AlterAction& action, RelationDescriptor& table);

@@ -22,10 +22,11 @@ Task<uint64_t> run_retired_deletion(SessionContext& session, const RelationDescr
   table->partition_scope = PartitionScope::kRetired;
   table->foreign_keys.clear();
   table->referencing_keys.clear();
-  // An index that is newer than the retirement has no entries for the rows, and its entry with
-  // the same key belongs to another row. Writers expect that in this state.
+  // An index that was being built at the retirement can lack entries, even because its expression
+  // fails, and its entry with the same key can belong to another row. Writers expect both in this
+  // state.
   for (IndexDescriptor& index : table->indexes) {
-    if (index.state == IndexState::kValid) index.state = IndexState::kDropping;
+    if (index.state == IndexState::kValid) index.state = IndexState::kDroppingDeleteOnly;
   }
   DeleteNode deletion;
   co_await run_unauthorized_binding(session, [&](const BindingContext& context) {

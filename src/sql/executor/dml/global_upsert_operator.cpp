@@ -113,11 +113,17 @@ class GlobalUpsertOperator final : public Operator {
     IndexEntry entry;
     for (const BoundIndex& index : insert_.indexes) {
       if (index.is_global || !is_arbiter(*insert_.on_conflict, index)) continue;
-      entry.assign_row(index, row, /*row_key=*/"-", context_);
+      entry.assign_row(index, row, make_row_key(row), context_);
       ++number;
       if (entry.is_unique() && !keys.emplace(number, entry.get_local_key()).second) return false;
     }
     return true;
+  }
+
+  // Returns a stand-in for the key of a new row, which selects the indexes of its partition.
+  [[nodiscard]] std::string make_row_key(std::span<const Value> row) const {
+    const Partitioning& partitioning = insert_.relation->partitioning;
+    return partitioning ? encode_storage_number(partitioning.route_row(row).storage_number) : "-";
   }
 
   void take_group() {
@@ -133,9 +139,7 @@ class GlobalUpsertOperator final : public Operator {
       if (!group_.empty() && has_single_rows) return;
       for (size_t number = 0; number < arbiters_.size(); ++number) {
         IndexEntry& entry = row.entries[number];
-        std::string key;
-        if (insert_.relation->partitioning) encode_primary_key(*insert_.relation, row.values, key);
-        entry.assign_row(*arbiters_[number], row.values, key + "-", context_);
+        entry.assign_row(*arbiters_[number], row.values, make_row_key(row.values), context_);
         if (!entry.is_constrained()) continue;
         require_current_entries(arbiters_[number]->descriptor);
         if (!keys.emplace(number, entry.make_key_prefix(kLocalEntryTag)).second) return;

@@ -24,6 +24,11 @@ BoundIndex::BoundIndex(const RelationDescriptor& table, uint32_t index_position,
       is_global(is_global_index(table, descriptor)),
       keys(std::move(key_values)),
       predicate(std::move(condition)) {
+  for (const RetiredRows& rows : table.partitioning.get_tree().retired_rows) {
+    if (std::ranges::count(rows.index_ids, descriptor.id) == 0)
+      omitted_numbers.push_back(rows.storage_number);
+  }
+  std::ranges::sort(omitted_numbers);
   if (table.is_covered(descriptor.partition_oid)) return;
   storage_numbers.emplace();
   for (const PartitionScope scope : {PartitionScope::kSubtree, PartitionScope::kRetired}) {
