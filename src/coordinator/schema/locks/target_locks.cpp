@@ -125,7 +125,8 @@ Task<bool> TargetLocks::wait_for_targets(std::span<const RelationUse> uses) {
 
 const RelationUse* TargetLocks::record_targets(std::span<const RelationUse> uses) {
   for (const RelationUse& use : uses) {
-    if (!use.relation->get_view().is_populated) throw make_unpopulated_error(*use.relation);
+    if (use.relation != nullptr && !use.relation->get_view().is_populated)
+      throw make_unpopulated_error(*use.relation);
     if (!is_target(use)) continue;
     const uint32_t table_oid = use.relation->get_root_oid();
     const LockMode mode = get_target_mode(use, uses);
