@@ -40,8 +40,10 @@ bool TriggerGroups::has_open_group(const RelationDescriptor& table, TriggerType 
 }
 
 bool AfterTriggers::is_enabled(size_t trigger_index, TriggerType kind) const {
+  const TriggerSet& triggers = *events_.triggers;
   return events_.functions[trigger_index] &&
-         events_.triggers->triggers[trigger_index].matches_type(kind, events_.triggers->events);
+         triggers.triggers[trigger_index].matches_type(kind,
+                                                       triggers.get_row_events(triggers.events));
 }
 
 bool AfterTriggers::has_row_trigger() const {
