@@ -116,6 +116,31 @@ TEST_F(AllShardRead, TransactionFindsItsOwnWrites) {
   ASSERT_EQ(run_writer("ROLLBACK"), "");
 }
 
+// The loaded rows have timestamps below the reader's snapshot.
+TEST_F(AllShardRead, CachesRevealNoTableThatIsNewerThanTheSnapshot) {
+  ASSERT_EQ(run_writer(R"(BEGIN;
+      CREATE TABLE orders AS SELECT id, id AS code FROM generate_series(1, 100) id;
+      ALTER TABLE orders ADD PRIMARY KEY (id); SELECT create_distributed_table('orders', 'id');
+      CREATE INDEX ON orders (code))"),
+            "");
+  ASSERT_EQ(run_reader("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), "1");
+  ASSERT_EQ(run_writer("COMMIT"), "");
+  const std::string range_query = "SELECT count(*) FROM orders WHERE id BETWEEN 1 AND 60";
+  const std::string lookup_query = "SELECT count(*) FROM orders WHERE code = 1";
+  const std::string first_row_query = "SELECT code FROM orders ORDER BY code LIMIT 1";
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(run_writer(range_query), "60");
+    ASSERT_EQ(run_writer(lookup_query), "1");
+    ASSERT_EQ(run_writer(first_row_query), "1");
+  }
+  EXPECT_EQ(run_reader(range_query), "0");
+  EXPECT_EQ(run_reader(lookup_query), "0");
+  EXPECT_EQ(run_reader(first_row_query), "");
+  ASSERT_EQ(run_reader("INSERT INTO orders VALUES (101, 101)"), "");
+  EXPECT_EQ(run_reader(first_row_query), "101");
+  ASSERT_EQ(run_reader("COMMIT"), "");
+}
+
 // Trap 2.
 TEST_F(AllShardRead, FindsAnAcknowledgedCommitThatIsStillPrepared) {
   ASSERT_EQ(run_writer("BEGIN;" + make_deposit(home_) + make_deposit(remote_)), "");

@@ -302,6 +302,28 @@ TEST_F(ChangeStream, WriteIgnoresTheDefinitionNumbersOfACommitWithTheSameTimesta
   EXPECT_LT(subscriber_.transaction_count, 1 + 2 * kRoundCount);
 }
 
+TEST_F(ChangeStream, SpilledInsertionsFollowTheDdlOfTheirTransaction) {
+  run_statement(R"(BEGIN; ALTER PUBLICATION accounts DROP TABLE accounts;
+      INSERT INTO accounts SELECT generate_series(100, 299), 0;
+      ALTER PUBLICATION accounts ADD TABLE accounts;
+      INSERT INTO accounts SELECT generate_series(300, 399), 0; COMMIT)");
+  ASSERT_TRUE(simulator_.run_until([&] { return subscriber_.transaction_count == 1; }));
+  // Only the second insertion is published.
+  EXPECT_EQ(subscriber_.rows.size(), 164);
+}
+
+TEST_F(ChangeStream, SpilledUpdatesOfPendingVersionsFollowTheDdlOfTheirTransaction) {
+  run_statement(R"(BEGIN; INSERT INTO accounts SELECT generate_series(100, 299), 0;
+      ALTER PUBLICATION accounts DROP TABLE accounts;
+      UPDATE accounts SET balance = 1 WHERE id >= 100;
+      ALTER PUBLICATION accounts ADD TABLE accounts; COMMIT)");
+  ASSERT_TRUE(simulator_.run_until([&] { return subscriber_.transaction_count == 1; }));
+  EXPECT_GT(PathCounts(cluster_.monitor.get_path_counts())["pending version"], 0);
+  EXPECT_EQ(subscriber_.rows.size(), 264);
+  // The updates are not published.
+  for (const std::vector<std::string>& row : subscriber_.rows) ASSERT_EQ(row[1], "0");
+}
+
 TEST_F(ChangeStream, UnpublishedRowsNeedNoPages) {
   cluster_.tap.add_listener(
       [](const TappedFrame& frame) { EXPECT_FALSE(frame.is_request<proto::ChangePageRequest>()); });

@@ -87,6 +87,7 @@ void SimulatedCluster::add_worker(const std::optional<std::string>& node_name) {
                                         .retained_entry_bytes = shape.retained_entry_bytes},
                         .decision_retention = shape.decision_retention,
                         .spill = shape.spill};
+  options.transaction_memory_size = shape.transaction_memory_size.value_or(kUnlimitedMemorySize);
   options.node.name = node_name.value_or(name);
   options.node.zone = std::to_string(workers.size() % shape.zone_count);
   WorkerNode& node = workers.emplace_back(add_process(name, shape.loop_count),

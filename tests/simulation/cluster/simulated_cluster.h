@@ -34,6 +34,7 @@ struct ClusterShape {
   Duration replacement_delay = 5min;
   // Of each worker. By default it is random, and often too small for a KeyDirectory.
   std::optional<size_t> row_cache_budget;
+  std::optional<size_t> transaction_memory_size;
   SpillOptions spill;
   SimulatorOptions simulator;
 };

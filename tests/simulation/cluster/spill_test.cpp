@@ -177,6 +177,33 @@ TEST_F(Spills, SpilledLockRecordsOtherLockers) {
   cluster_.run_query(reader, "ROLLBACK");
 }
 
+// The writes exceed the transaction's share of the memory from about the 70th update on.
+TEST(HotSpilledRows, AreNotSpilledByEachUpdate) {
+  constexpr int kUpdateCount = 140;
+  for (const int row_count : {1, 2}) {
+    SCOPED_TRACE(fmt::format("row_count={}", row_count));
+    ScenarioCluster cluster({.shard_count = 1, .transaction_memory_size = 32 << 20});
+    SqlClient& client = open_client(cluster);
+    const std::string update = fmt::format(
+        "UPDATE accounts SET balance = balance + 1, note = repeat('x', {}) WHERE id < {}",
+        24'000 / row_count, row_count);
+    const auto count_spills = [&] {
+      return PathCounts(cluster.monitor.get_path_counts())["spill"];
+    };
+    ASSERT_EQ(cluster.run_query(client, "BEGIN"), "");
+    int spilling_update_count = 0;
+    for (int count = 0; count < kUpdateCount; ++count) {
+      const uint64_t spill_count = count_spills();
+      ASSERT_EQ(cluster.run_query(client, update), "");
+      if (count_spills() > spill_count) ++spilling_update_count;
+    }
+    EXPECT_GT(spilling_update_count, 0);
+    EXPECT_LT(spilling_update_count, 10);
+    EXPECT_EQ(cluster.run_query(client, "COMMIT; SELECT sum(balance) FROM accounts"),
+              std::to_string(kUpdateCount * row_count));
+  }
+}
+
 class PendingRows : public Spills {
  protected:
   static std::string make_insertion(int first_id, int last_id) {

@@ -1,7 +1,5 @@
 #include "transaction/participant/access/relation_checker.h"
 
-#include <algorithm>
-
 #include "transaction/request_shards.h"
 
 namespace tessera {
@@ -50,7 +48,7 @@ std::optional<SqlError> RelationChecker::find_version_error(const RequestTarget&
                        relation.version & ~kAcceptsPreviousVersion, version);
     } else if (!error && context_.get_snapshot() != 0 &&
                context_.get_snapshot() < relation.creation_timestamp &&
-               std::ranges::count(context_.request.empty_relation_ids(), relation_id) == 0) {
+               !context_.hides_stored_rows(relation_id)) {
       error = SqlError(SqlState::kSerializationFailure,
                        "could not serialize access: a table or index was created or rewritten "
                        "after the snapshot")

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <memory>
 #include <span>
 
@@ -67,6 +68,10 @@ class RequestContext {
   void take_snapshot() { snapshot_ = environment.generate_snapshot(); }
   [[nodiscard]] bool is_repeatable_read() const {
     return request.run_program().is_repeatable_read();
+  }
+  // See ExecuteRequest.empty_relation_ids. The store can have rows of it at the snapshot.
+  [[nodiscard]] bool hides_stored_rows(RelationId relation_id) const {
+    return std::ranges::count(request.empty_relation_ids(), relation_id) > 0;
   }
   Task<RowVersion> read_version(const RequestTarget& target, RelationId relation_id,
                                 std::string_view key, Timestamp timestamp);

@@ -26,8 +26,7 @@ bool can_have_spilled_rows(const RequestTarget& target, const proto::ExecuteRequ
 
 Task<bool> SnapshotCursor::read_rows(size_t max_row_count, RowBuffer& rows) {
   rows.clear_rows();
-  const bool has_only_own_rows =
-      std::ranges::count(context_.request.empty_relation_ids(), relation_id_) > 0;
+  const bool has_only_own_rows = context_.hides_stored_rows(relation_id_);
   if (has_only_own_rows) {
     if (context_.request.has_locking() || can_have_spilled_rows(target_, context_.request)) {
       throw SqlError(SqlState::kSerializationFailure,

@@ -45,7 +45,9 @@ bool SnapshotReader::are_rows_stored(const RequestTarget& target, RelationId rel
 }
 
 void SnapshotReader::find_cached_rows(RelationId relation_id, std::span<RowLookup> lookups) {
-  if (context_.have_shards_changed() || context_.get_snapshot() == 0) return;
+  if (context_.have_shards_changed() || context_.get_snapshot() == 0 ||
+      context_.hides_stored_rows(relation_id))
+    return;
   for (const RowLookup& lookup : lookups)
     __builtin_prefetch(&context_.get_target(lookup.shard_id).primary->load);
   context_.environment.store.find_cached_rows(relation_id, context_.get_snapshot(), lookups);
@@ -67,7 +69,7 @@ void SnapshotReader::find_cached_rows(RelationId relation_id, std::span<RowLooku
 // A shard that has stopped can have its rows outside the store.
 ShardMatches SnapshotReader::search_shards(const ShardSearch& search) {
   const RequestTargets& targets = context_.get_targets();
-  if (context_.have_shards_changed() ||
+  if (context_.have_shards_changed() || context_.hides_stored_rows(search.relation_id) ||
       (!context_.has_deferred_targets() &&
        std::ranges::none_of(targets, &RequestTarget::has_only_stored_rows))) {
     return {};

@@ -101,8 +101,9 @@ bool RowEviction::try_encode_pending_row(size_t row_index, proto::SpillBatch& ba
   }
   const RowEntry::Write& write = entry.writes.front();
   const uint32_t level = find_level(transaction_, &UndoLog::Mark::row_count, row_index);
+  // A pending version has no write history, by which change feeds would order it after DDL.
   if (!write.value || write.snapshot_value || write.predecessor_key || write.has_update_lock ||
-      write.locks_prior_version ||
+      write.locks_prior_version || write.definition_count != 0 ||
       find_level(transaction_, &UndoLog::Mark::savepoint_id, write.command_id) != level) {
     return false;
   }
@@ -254,6 +255,7 @@ bool RowEviction::release_rows() {
   if (rows.size() > kept_row_count_) return false;
   transaction_.spill->kept_memory_size = transaction_.get_memory_size();
   transaction_.spill->loaded_memory_size = 0;
+  transaction_.spill->hot_memory_size = 0;
   return true;
 }
 

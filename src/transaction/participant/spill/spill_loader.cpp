@@ -10,6 +10,9 @@
 namespace tessera {
 namespace {
 
+// A row with more writes is likely to be written again soon.
+constexpr size_t kMaxColdWriteCount = 8;
+
 // To the undo log, this is a newly acquired lock. A rollback can release it, because the spill
 // keeps the row.
 void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_id,
@@ -34,7 +37,10 @@ void restore_row(LockTable& locks, ShardTransaction& transaction, RowIdView row_
   };
   for (const proto::UncommittedWrite& write : spilled_row.writes()) {
     entry.writes.push_back(decode_write(write));
-    record_bytes(row_id.second.size() + entry.writes.back().count_bytes());
+    const size_t byte_count = row_id.second.size() + entry.writes.back().count_bytes();
+    record_bytes(byte_count);
+    if (entry.writes.size() > kMaxColdWriteCount)
+      transaction.spill->hot_memory_size += byte_count * ShardTransaction::kCopyCount;
   }
   for (const proto::UncommittedSuccessor& successor : spilled_row.successors()) {
     entry.successors.push_back(decode_successor(successor));

@@ -141,7 +141,7 @@ Task<> SpillMerger::merge_batch(SpillId id, RelationId relation_id, std::string 
   co_await primary_.wait_until_applied(primary_.append_bulk_entry(entry));
 }
 
-// Purges and index entries are idempotent, and need no order among the other writes of their keys.
+// Purges are idempotent, and need no order among the other writes of their keys.
 Task<> SpillMerger::add_pending_versions(proto::SpillBatch& batch) {
   const Spill& spill = primary_.get_spills().get_spills().at(batch.spill_id());
   const Timestamp commit_timestamp = spill.commit_timestamp;

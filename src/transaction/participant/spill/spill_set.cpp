@@ -159,6 +159,12 @@ void SpillSet::merge_rows(const proto::SpillBatch& batch) {
   const RelationId relation_id = batch.relation_id();
   const auto relation = spill.relations.find(relation_id);
   if (relation == spill.relations.end()) return;
+  // A merged row has the same index entry as its pending version, and adds the write history. So
+  // its entry must be the last one.
+  for (const std::string& key : batch.indexed_keys()) {
+    if (spill.contains_key(relation_id, key))
+      store_->index_version({relation_id, shard_id_}, key, spill.commit_timestamp);
+  }
   for (const proto::RowWrite& row : batch.rows()) {
     // Batches can overlap, and a row that has been merged can have a newer version.
     if (!spill.contains_key(relation_id, row.key())) continue;
@@ -170,8 +176,6 @@ void SpillSet::merge_rows(const proto::SpillBatch& batch) {
         {relation_id, shard_id_}, version.key(), version.timestamp() + 1, std::nullopt,
         {.kind = VersionKind::kInsertion, .pending_tag = {batch.spill_id()}});
   }
-  for (const std::string& key : batch.indexed_keys())
-    store_->index_version({relation_id, shard_id_}, key, spill.commit_timestamp);
   remove_range(relation->second.ranges, batch.start_key(), batch.end_key());
   if (relation->second.ranges.empty()) spill.relations.erase(relation);
 }

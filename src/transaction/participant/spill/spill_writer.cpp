@@ -21,6 +21,15 @@ size_t get_growth(const ShardTransaction& transaction) {
   return transaction.spill ? size - std::min(size, transaction.spill->kept_memory_size) : size;
 }
 
+// An eviction logs all writes of a row, and the row's next lock loads them. To keep that work
+// linear, hot rows stay in memory until the transaction has grown by a share of their size, unless
+// an eviction is needed to avoid 53200.
+bool should_keep_hot_rows(const ShardTransaction& transaction) {
+  const TransactionSpill* spill = transaction.spill.get();
+  return spill != nullptr && get_growth(transaction) < spill->hot_memory_size / 4 &&
+         (spill->resident_rows.size() <= 1 || !transaction.memory_charge.is_near_limit());
+}
+
 using Evictions = std::deque<std::pair<const RequestTarget*, RowEviction>>;
 
 // Releases the rows of all but the last `kept_count` evictions, and removes them.
@@ -77,6 +86,7 @@ void SpillWriter::leave_gates() {
 bool SpillWriter::is_spill_due(const RequestTarget& target) const {
   if (!context_.request.has_locking()) return false;
   const ShardTransaction& transaction = *target.transaction;
+  if (should_keep_hot_rows(transaction)) return false;
   // A lock of a spilled row loads all of its values. A single row would soon be loaded again.
   if (const auto& spill = transaction.spill; spill && spill->resident_rows.size() > 1 &&
                                              spill->loaded_memory_size > kRepeatedSpillSize &&

@@ -29,6 +29,8 @@ struct TransactionSpill {
   size_t kept_memory_size = 0;
   // The values among those that have been loaded since the last eviction.
   size_t loaded_memory_size = 0;
+  // The part of those that is in the later writes of rows with many writes.
+  size_t hot_memory_size = 0;
 };
 
 // Keeps a transaction's other requests from using its rows while one request spills them.
