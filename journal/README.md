@@ -57,7 +57,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 |---|---|
 | [shard-moves](shard-moves.md) | A move copies, catches up and drains before its cutover. |
 | [joint-membership](joint-membership.md) | A move needs majorities of both the old and the new replicas. |
-| [moves-without-aborts](moves-without-aborts.md) | Open transactions migrate at each cutover. |
+| [migration-at-each-cutover](migration-at-each-cutover.md) | Open transactions migrate at each cutover. |
 | [move-cost](move-cost.md) | Small copies and deletions are durable through the log. |
 | [rebalancing](rebalancing.md) | Moves, drains and replacements are one mechanism. |
 | [automatic-balancing](automatic-balancing.md) | The controller cools hot workers, by changes of primary first. |

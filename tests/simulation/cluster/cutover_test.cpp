@@ -1,6 +1,7 @@
 // What clients see while their shard moves. Times are simulated. TESSERA_FIRST_SEED and
 // TESSERA_SEED_COUNT select the seeds of the random test.
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -406,6 +407,38 @@ TEST(Cutover, MigratesAnIdleTransactionWithoutPausingOthers) {
   EXPECT_THAT(clients.errors, IsEmpty());
   EXPECT_LT(clients.longest_latency, 600ms);
   EXPECT_EQ(cluster.run_with_retries(make_balance_query(account)), "1");
+}
+
+// A repetition of the second statement would release its rows, and the third one would overtake it.
+TEST(Cutover, KeepsTheOrderOfRowLockWaits) {
+  for (const uint64_t seed : list_seeds(4)) {
+    SCOPED_TRACE(fmt::format("TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1", seed));
+    CutoverCluster cluster(seed);
+    const ShardId shard_id = cluster.accounts[0].shard_id;
+    std::vector<int> ids;
+    for (const Account& account : cluster.accounts) {
+      if (account.shard_id == shard_id && ids.size() < 3) ids.push_back(account.id);
+    }
+    ASSERT_EQ(ids.size(), 3);
+    const auto make_update = [](std::string_view note, std::initializer_list<int> row_ids) {
+      return fmt::format("UPDATE accounts SET note = note || '{}' WHERE id IN ({});", note,
+                         fmt::join(row_ids, ", "));
+    };
+    SqlClient& holder = open_client(cluster);
+    ASSERT_EQ(cluster.run_query(holder, "BEGIN;" + make_update("a", {ids[2]})), "");
+    const auto batch =
+        cluster.start_query(open_client(cluster, 1), make_update("b", {ids[0], ids[1], ids[2]}));
+    cluster.simulator.run_for(100ms);
+    const auto waiter = cluster.start_query(open_client(cluster), make_update("c", {ids[0]}));
+    const auto move = cluster.start_move(shard_id);
+    cluster.simulator.run_for(10s);
+    EXPECT_EQ(*waiter, std::nullopt);
+    EXPECT_EQ(cluster.run_query(holder, "COMMIT"), "");
+    for (const auto& reply : {batch, waiter, move}) EXPECT_EQ(cluster.wait_for_reply(reply), "");
+    EXPECT_EQ(cluster.run_with_retries(
+                  "SELECT string_agg(note, ' ' ORDER BY id) FROM accounts WHERE note <> ''"),
+              "bc b ab");
+  }
 }
 
 TEST(Cutover, ReplicaCountChangesCauseNoClientError) {

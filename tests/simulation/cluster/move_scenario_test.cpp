@@ -44,10 +44,11 @@ class MoveScenario : public testing::Test {
     EXPECT_EQ(get_last_phase(), "copying");
     return reply;
   }
-  // Starts a move to the first spare worker that stays in the transfer phase.
+  // Starts a move to the first spare worker that stays in the transfer phase, because the
+  // transaction is too large to migrate.
   ScenarioCluster::Reply start_move_beside_open_transaction() {
     EXPECT_EQ(cluster_.run_query(open_client(cluster_),
-                                 "BEGIN; UPDATE accounts SET note = 'open' "
+                                 "BEGIN; UPDATE accounts SET note = repeat('x', 2000000) "
                                  "WHERE id = " +
                                      std::to_string(account_.id)),
               "");

@@ -268,10 +268,11 @@ TEST_F(ReleaseAfterReceipts, SuccessorWaitsForTheDelayOfEachReceipt) {
     ASSERT_EQ(*start_and_settle(observer, make_sum_query()), "0");
   // The receipt without a delay arrives last.
   cluster.simulator.block_link(coordinator, *home.primary);
+  const Reply sum = ScenarioCluster::start_query(observer, make_sum_query());
+  // The participant's followers confirm it for the snapshot in this time.
+  cluster.simulator.run_for(2ms);
   for (SimulatedProcess* follower : participant.followers)
     cluster.simulator.block_link(*participant.primary, *follower);
-  const Reply sum = ScenarioCluster::start_query(observer, make_sum_query());
-  cluster.simulator.run_for(2ms);
   commit = ScenarioCluster::start_query(writer, "COMMIT");
   cluster.simulator.run_for(2ms);
   cluster.simulator.unblock_link(coordinator, *home.primary);
