@@ -54,6 +54,8 @@ struct PartitionProperties {
   uint32_t primary_key_oid = 0;
   // As in pg_class.relreplident.
   char replica_identity = 'd';
+  // Tells change feeds whether a TRUNCATE has named it or an ancestor, or only its descendants.
+  uint32_t truncation_count = 0;
 
   bool operator==(const PartitionProperties&) const = default;
 };

@@ -4,6 +4,10 @@
 
 namespace tessera {
 
+bool is_table_or_partition(const RelationDescriptor& table, uint32_t oid) {
+  return oid == table.oid || table.partitioning.find_partition(oid) != nullptr;
+}
+
 bool is_table_published(const RelationDescriptor& publication, const RelationDescriptor& table) {
   const auto& definition = publication.get_definition<PublicationDefinition>();
   const Partitioning& partitioning = table.partitioning;

@@ -11,6 +11,8 @@ namespace tessera {
 inline constexpr std::string_view kPublicationQualifier = "publication";
 inline constexpr std::string_view kSubscriptionQualifier = "subscription";
 
+// Whether `oid` is `table`, or a partition with the same root.
+bool is_table_or_partition(const RelationDescriptor& table, uint32_t oid);
 bool is_table_published(const RelationDescriptor& publication, const RelationDescriptor& table);
 // Returns the table under whose name `publication` sends the rows of `oid`, or 0. `oid` is `table`
 // or a partition with the same root.

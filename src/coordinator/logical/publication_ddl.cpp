@@ -4,7 +4,6 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/logical/published_subsets.h"
 #include "coordinator/logical/replication_command.h"
-#include "coordinator/logical/slot_store.h"
 #include "coordinator/schema/access_control/role_directory.h"
 
 namespace tessera {
@@ -164,23 +163,9 @@ Task<> define_publication(SessionContext& session, const ast::PublicationStateme
   auto& definition = std::get<PublicationDefinition>(publication.definition);
   apply_publication_options(statement.options, definition);
   co_await change_published_tables(session, statement, definition);
+  co_await check_partitioned_subsets(session, publication);
   co_await (old_entry ? session.catalog.replace_entry(*old_entry, std::move(publication))
                       : session.catalog.insert_entry(std::move(publication)));
-}
-
-Task<> reject_streamed_table(SessionContext& session, const RelationDescriptor& table,
-                             std::string_view action, bool requires_via_root) {
-  const std::vector<ReplicationSlot> slots = co_await list_slots(session.loop);
-  if (std::ranges::count(slots, table.database_oid, &ReplicationSlot::database_oid) == 0) co_return;
-  for (const DescriptorPtr& entry : co_await session.catalog.list_entries()) {
-    if (entry->kind != RelationKind::kPublication || !sends_table_changes(*entry, table)) continue;
-    if (requires_via_root && !entry->get_definition<PublicationDefinition>().publishes_via_root)
-      continue;
-    throw SqlError(
-        SqlState::kFeatureNotSupported,
-        R"({} is not supported while publication "{}" has table "{}" and a replication slot exists)",
-        action, entry->name, table.name);
-  }
 }
 
 void set_replica_identity(const ast::AlterAction& action, RelationDescriptor& table) {

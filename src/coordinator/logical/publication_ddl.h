@@ -16,9 +16,5 @@ Task<> define_publication(SessionContext& session, const ast::PublicationStateme
 void set_replica_identity(const ast::AlterAction& action, RelationDescriptor& table);
 // Throws 55000 if a publication lists `table`, which is about to become unlogged.
 Task<> check_table_is_unpublished(SessionContext& session, const RelationDescriptor& table);
-// Throws 0A000, naming `action`, if a change feed can be sending the rows of `table`. With
-// `requires_via_root`, only publications with publish_via_partition_root count.
-Task<> reject_streamed_table(SessionContext& session, const RelationDescriptor& table,
-                             std::string_view action, bool requires_via_root = false);
 
 }  // namespace tessera

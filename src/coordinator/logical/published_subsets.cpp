@@ -36,17 +36,22 @@ std::string write_row_filter(const BindingContext& context, const RelationDescri
           "Only columns, constants, built-in types and immutable built-in functions are allowed.");
 }
 
+// Returns the OIDs of `table` and its partitions that have a subset in `entry`, if that is a
+// publication.
+std::vector<uint32_t> list_subset_oids(const RelationDescriptor& entry,
+                                       const RelationDescriptor& table) {
+  std::vector<uint32_t> oids;
+  for (const auto& [oid, subset] : entry.get_definition<PublicationDefinition>().subsets) {
+    if (is_table_or_partition(table, oid)) oids.push_back(oid);
+  }
+  return oids;
+}
+
 }  // namespace
 
 Task<PublishedSubset> bind_published_subset(SessionContext& session,
                                             const ast::PublishedTable& syntax,
                                             const RelationDescriptor& table) {
-  if (table.partitioning) {
-    throw SqlError(
-        SqlState::kFeatureNotSupported,
-        R"(a column list or row filter is not supported for the partitions of table "{}")",
-        table.name);
-  }
   PublishedSubset subset;
   for (const std::string& name : syntax.columns) {
     const std::optional<uint32_t> index = table.find_column(name);
@@ -68,12 +73,60 @@ Task<PublishedSubset> bind_published_subset(SessionContext& session,
   co_return subset;
 }
 
+Task<> check_partitioned_subsets(SessionContext& session, const RelationDescriptor& publication) {
+  const auto& definition = publication.get_definition<PublicationDefinition>();
+  if (definition.publishes_via_root) co_return;
+  for (const auto& [oid, subset] : definition.subsets) {
+    const DescriptorPtr table = co_await session.catalog.find_entry(
+        session.catalog.make_oid_key(oid), CatalogStore::Source::kCatalog);
+    if (!table || !table->is_partitioned()) continue;
+    throw SqlError(SqlState::kInvalidParameterValue,
+                   R"(cannot use a {} for partitioned table "{}" in publication "{}")",
+                   subset.row_filter.empty() ? "column list" : "WHERE clause", table->name,
+                   publication.name)
+        .with_detail("That requires publish_via_partition_root.");
+  }
+}
+
+Task<> renumber_published_subsets(SessionContext& session, const RelationDescriptor& table,
+                                  const RelationDescriptor& parent) {
+  const auto has_subset = [&](const RelationDescriptor& entry) {
+    return !list_subset_oids(entry, table).empty();
+  };
+  const auto find_new_index = [&](uint32_t index) {
+    return parent.find_column(table.columns[index].name).value();
+  };
+  const auto renumber_placeholder = [&](Placeholder placeholder) {
+    if (placeholder.kind == Placeholder::Kind::kColumn)
+      placeholder.id = find_new_index(placeholder.id);
+    return format_placeholder(placeholder);
+  };
+  for (const DescriptorPtr& publication :
+       co_await session.catalog.lock_entries(table.database_oid, has_subset)) {
+    RelationDescriptor changed = *publication;
+    for (const uint32_t oid : list_subset_oids(*publication, table)) {
+      PublishedSubset& subset = std::get<PublicationDefinition>(changed.definition).subsets.at(oid);
+      std::ranges::transform(subset.columns, subset.columns.begin(), find_new_index);
+      std::ranges::sort(subset.columns);
+      subset.row_filter = replace_placeholders(subset.row_filter, renumber_placeholder);
+    }
+    co_await session.catalog.replace_entry(*publication, std::move(changed));
+  }
+}
+
 Task<> drop_column_publications(SessionContext& session, const RelationDescriptor& table,
                                 uint32_t index, const std::string& object, DropCascade& cascade) {
+  const auto list_user_oids = [&](const RelationDescriptor& entry) {
+    std::vector<uint32_t> oids = list_subset_oids(entry, table);
+    std::erase_if(oids, [&](uint32_t oid) {
+      const PublishedSubset& subset = get_published_subset(entry, oid);
+      return std::ranges::count(subset.columns, index) == 0 &&
+             !mentions_column(subset.row_filter, index);
+    });
+    return oids;
+  };
   const auto uses_column = [&](const RelationDescriptor& entry) {
-    const PublishedSubset& subset = get_published_subset(entry, table.oid);
-    return std::ranges::count(subset.columns, index) > 0 ||
-           mentions_column(subset.row_filter, index);
+    return !list_user_oids(entry).empty();
   };
   for (const DescriptorPtr& publication :
        co_await session.catalog.lock_entries(table.database_oid, uses_column)) {
@@ -82,8 +135,10 @@ Task<> drop_column_publications(SessionContext& session, const RelationDescripto
         object);
     RelationDescriptor changed = *publication;
     auto& definition = std::get<PublicationDefinition>(changed.definition);
-    std::erase(definition.table_oids, table.oid);
-    definition.subsets.erase(table.oid);
+    for (const uint32_t oid : list_user_oids(*publication)) {
+      std::erase(definition.table_oids, oid);
+      definition.subsets.erase(oid);
+    }
     co_await session.catalog.replace_entry(*publication, std::move(changed));
   }
 }
@@ -91,7 +146,10 @@ Task<> drop_column_publications(SessionContext& session, const RelationDescripto
 Task<> reject_filtered_column(SessionContext& session, const RelationDescriptor& table,
                               uint32_t index) {
   for (const DescriptorPtr& entry : co_await session.catalog.list_entries()) {
-    if (!mentions_column(get_published_subset(*entry, table.oid).row_filter, index)) continue;
+    const auto filters_by_column = [&](uint32_t oid) {
+      return mentions_column(get_published_subset(*entry, oid).row_filter, index);
+    };
+    if (std::ranges::none_of(list_subset_oids(*entry, table), filters_by_column)) continue;
     throw SqlError(SqlState::kFeatureNotSupported,
                    "cannot alter type of a column used by a publication WHERE clause")
         .with_detail(fmt::format(R"({} depends on column "{}")", describe_entry(*entry),

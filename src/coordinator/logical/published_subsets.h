@@ -12,7 +12,15 @@ Task<PublishedSubset> bind_published_subset(SessionContext& session,
                                             const ast::PublishedTable& syntax,
                                             const RelationDescriptor& table);
 
-// Removes `table` from the publications that use its column `index`, which is called `object`.
+// Throws 22023 if a partitioned table has a subset without publish_via_partition_root.
+Task<> check_partitioned_subsets(SessionContext& session, const RelationDescriptor& publication);
+// Gives the subsets of `table` and its partitions the column indexes of `parent`, which has columns
+// of the same names.
+Task<> renumber_published_subsets(SessionContext& session, const RelationDescriptor& table,
+                                  const RelationDescriptor& parent);
+
+// Removes `table` and its partitions from the publications in which they use the column `index`,
+// which is called `object`.
 Task<> drop_column_publications(SessionContext& session, const RelationDescriptor& table,
                                 uint32_t index, const std::string& object, DropCascade& cascade);
 // Throws 0A000 if a row filter uses the column, whose type is about to change.

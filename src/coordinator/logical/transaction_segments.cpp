@@ -26,8 +26,8 @@ std::vector<uint32_t> list_truncated_oids(const RelationDescriptor& old_table,
   if (is_total && !table.partitioning) oids.push_back(table.oid);
   for (const Partition& partition : table.partitioning.get_tree().partitions) {
     const Partition* old_partition = old_table.partitioning.find_partition(partition.oid);
-    if (is_total ||
-        (old_partition != nullptr && old_partition->storage_number != partition.storage_number))
+    if (is_total || (old_partition != nullptr && old_partition->properties.truncation_count !=
+                                                     partition.properties.truncation_count))
       oids.push_back(partition.oid);
   }
   return oids;
@@ -83,8 +83,9 @@ void TransactionSegmenter::change_table(const DescriptorPtr& old_table,
     truncation_index_.reset();
   if (old_table)
     end_selection(old_table->id, keeps_relation ? std::optional(change.number) : std::nullopt);
+  if (old_table && table) record_removed_partitions(*old_table, *table);
   std::optional<SelectedTable> selected = select_table(selector_, table);
-  if (!selected) return;
+  if (!selected || change.hides_writes) return;
   if (old_table) {
     for (const uint32_t oid : list_truncated_oids(*old_table, *table))
       add_truncation(*selected, oid);
@@ -92,11 +93,21 @@ void TransactionSegmenter::change_table(const DescriptorPtr& old_table,
   if (!keeps_relation) {
     const bool is_successor = old_table && old_table->id == table->origin.predecessor_id;
     const bool is_truncation = old_table && !is_successor;
+    const bool is_copy =
+        is_successor ? table->origin.is_rewrite : removed_partition_oids_.contains(table->oid);
     // An inferred truncation can also stand for several rewrites.
-    if (is_truncation ? is_inferred : !(is_successor && table->origin.is_rewrite))
+    if (is_truncation ? is_inferred : !is_copy)
       segments_.back().loaded_tables.emplace(table->id, *selected);
   }
   start_selection(std::move(*selected), change.number);
+}
+
+void TransactionSegmenter::record_removed_partitions(const RelationDescriptor& old_table,
+                                                     const RelationDescriptor& table) {
+  for (const Partition& partition : old_table.partitioning.get_tree().partitions) {
+    if (table.partitioning.find_partition(partition.oid) == nullptr)
+      removed_partition_oids_.insert(partition.oid);
+  }
 }
 
 void TransactionSegmenter::start_selection(SelectedTable table, uint32_t first_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "coordinator/logical/table_selection.h"
@@ -36,6 +37,8 @@ class TransactionSegmenter {
  private:
   void change_publication(uint32_t number);
   void change_table(const DescriptorPtr& old_table, const DefinitionChange& change);
+  void record_removed_partitions(const RelationDescriptor& old_table,
+                                 const RelationDescriptor& table);
   void start_selection(SelectedTable table, uint32_t first_count);
   void end_selection(RelationId id, std::optional<uint32_t> end_count);
   // `oid` is `table` or one of its partitions.
@@ -49,6 +52,8 @@ class TransactionSegmenter {
   std::map<RelationId, size_t> segment_indexes_;
   // By the OID and the qualified name of a target, the segment that begins at its last truncation.
   std::map<std::pair<uint32_t, QualifiedName>, size_t> last_truncation_indexes_;
+  // A new table with one of these OIDs comes from DETACH, which sends no rows.
+  std::set<uint32_t> removed_partition_oids_;
   // The segment to which further truncations are added.
   std::optional<size_t> truncation_index_;
 };

@@ -10,7 +10,6 @@
 #include "coordinator/execution/statement_context.h"
 #include "coordinator/introspection/session_activity.h"
 #include "coordinator/introspection/system_catalogs/session_system_catalog.h"
-#include "coordinator/logical/published_writes.h"
 #include "coordinator/notifications/session_notifications.h"
 #include "coordinator/routines/advisory_locks.h"
 #include "coordinator/schema/access_control/session_access.h"
@@ -75,7 +74,6 @@ struct SessionContext final : SessionServices {
   TimeSlice routine_time_slice{loop.event_loop};
   uint64_t unnamed_cursor_count = 0;
   DeferredEvents deferred_events{*this};
-  PublishedWrites published_writes;
   SessionNotifications notifications{*this};
   AdvisoryLocks advisory_locks{loop, transaction, settings};
   AccessShareLocks access_share_locks{loop, transaction, settings};

@@ -192,7 +192,6 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
     }
   }
   session_.deferred_events.end_transaction();
-  session_.published_writes.end_transaction();
   reset_state(BlockStatus::kIdle);
   UncommittedStates sequence_states = start_undone_state_removal(session_, /*is_commit=*/true);
   const TransactionId announcing_id =
@@ -303,7 +302,6 @@ void TransactionBlock::abort_transaction(bool keeps_modes) {
   start_undone_state_removal(session_, /*is_commit=*/false);
   session_.transaction.abort_transaction();
   session_.deferred_events.end_transaction();
-  session_.published_writes.end_transaction();
   session_.access_share_locks.end_transaction(/*is_outcome_known=*/true);
   session_.advisory_locks.release_portal_locks(/*savepoint_number=*/0);
   session_.cursors.end_transaction(/*is_committed=*/false);

@@ -32,7 +32,6 @@ def test_streamed_subset(database, session):
     consumer.create_slot()
     consumer.start_stream()
     alteration = "ALTER PUBLICATION changes SET TABLE items (amount) WHERE (secret = 'b')"
-    check_equal(session.try_query(f"INSERT INTO items VALUES (9); {alteration}").sqlstate, "0A000")
     cases = {
         "INSERT INTO items VALUES (1, 1, 'a'), (2, 0, 'b'), (3, NULL, '')": [("I", ("1", "1"))],
         "UPDATE items SET amount = 2 * amount": [("U", ("1", "2"))],
@@ -44,6 +43,11 @@ def test_streamed_subset(database, session):
         f"{alteration.replace('amount', 'n')}; INSERT INTO items VALUES (4, 4, 'b'), (5, 5, 'a')":
             [("I", ("4",))],
         "UPDATE items SET n = 6": [("U", ("4",), ("6",))],
+        """INSERT INTO items VALUES (9, 9, 'b'), (10, 10, 'a');
+           ALTER PUBLICATION changes SET TABLE items (id) WHERE (secret = 'a');
+           INSERT INTO items VALUES (11, 1, 'b'), (12, 2, 'a');
+           ALTER PUBLICATION changes SET TABLE items (n) WHERE (secret = 'b')""":
+            [("I", ("9",)), ("I", ("12",))],
         "TRUNCATE items": [("T",)],
         "INSERT INTO items VALUES (7, 7, 'b'), (8, 8, 'a')": [("I", ("7",))],
     }

@@ -136,7 +136,8 @@ def test_change_feed_names_partitions_or_their_root(database):
         connection.execute("CREATE TABLE month_2 (LIKE accounts)")
         connection.execute("INSERT INTO month_2 VALUES (1, 2, 5)")
         attachment = "ALTER TABLE accounts ATTACH PARTITION month_2 FOR VALUES IN (2)"
-        check_equal(get_sqlstate(connection, attachment), "0A000")
+        connection.execute(f"{attachment}; UPDATE month_2 SET balance = 7")
+        check_equal(consumer.read_transaction(), [("U", "accounts", ("1", "2", "7"))])
         consumer.connection.close()
 
 
@@ -159,13 +160,16 @@ def test_change_feed_beside_partition_changes_in_one_transaction(database):
             TRUNCATE accounts;
             INSERT INTO accounts VALUES (1, 0, 5), (2, 1, 6);
             TRUNCATE month_1"""), [first_row])
-        rows = read_rows_after_truncation("""
+        connection.execute("""
             TRUNCATE month_1;
             INSERT INTO accounts VALUES (3, 1, 7);
             ALTER TABLE accounts ALTER balance TYPE numeric""")
-        check_equal(rows, [first_row, ("I", "month_1", ("3", "1", "7"))])
+        row = ("3", "1", "7")
+        check_equal(consumer.read_transaction(), [("T", "month_1"), ("I", "month_1", row)])
         connection.execute("ALTER PUBLICATION changes SET (publish_via_partition_root)")
-        for command in ("DROP TABLE", "TRUNCATE"):
-            statement = f"DELETE FROM month_1; {command} month_1"
-            check_equal(get_sqlstate(connection, statement), "0A000")
+        for command, values in (("TRUNCATE", row), ("DROP TABLE", ("4", "1", "8"))):
+            connection.execute(f"""INSERT INTO month_1 VALUES {values} ON CONFLICT DO NOTHING;
+                                   UPDATE month_1 SET balance = 9; {command} month_1""")
+            action = "U" if values == row else "I"
+            check_equal(consumer.read_transaction(), [(action, "accounts", (*values[:2], "9"))])
         consumer.connection.close()

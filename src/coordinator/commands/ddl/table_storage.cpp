@@ -492,11 +492,7 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
   session.progress.start_phase("waiting for writers");
   co_await lock_table_rows(session, *table, action);
   assign_relation_id(session, changed);
-  // A change feed reads the earlier writes with the committed partition tree, which lacks the
-  // storage numbers that this transaction has assigned. Without an origin, it sends all rows again.
-  if (!table->partitioning || !session.catalog.has_changed_entry(*table) ||
-      !session.published_writes.has_written(*table))
-    record_rewrite_origin(*table, changed);
+  record_rewrite_origin(*table, changed);
   changed.missing_values.clear();
   co_await bind_table_expressions(session, changed, table.get());
   RewriteRecord record{*table, changed, std::move(new_values)};

@@ -12,8 +12,9 @@
 #include "coordinator/commands/partitions/partition_ddl.h"
 #include "coordinator/commands/partitions/table_grafting.h"
 #include "coordinator/events/foreign_keys/key_statements.h"
-#include "coordinator/logical/publication_ddl.h"
+#include "coordinator/logical/published_subsets.h"
 #include "coordinator/schema/catalog/catalog_rows.h"
+#include "coordinator/schema/catalog/definition_log.h"
 #include "coordinator/schema/locks/definition_locks.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/stored_expressions.h"
@@ -96,12 +97,16 @@ Task<DescriptorPtr> drop_inherited_keys(SessionContext& session, const RelationD
 
 Task<> copy_attached_rows(SessionContext& session, const RelationDescriptor& table) {
   const DescriptorPtr partition = co_await session.catalog.lock_entry(get_oid_key(table));
-  co_await reject_streamed_table(session, *partition, "attaching a table with rows");
   ColumnValues values;
   for (uint32_t index = 0; index < partition->columns.size(); ++index)
     values[index] = format_name(partition->columns[index].name);
   const auto plan = co_await plan_row_copy(session, table, *partition, values);
-  co_await session.transaction.run_plan(plan, {}, IsolationLevel::kReadCommitted);
+  const DescriptorPtr root = co_await lock_root_table(session, *partition);
+  const auto copy_rows = [&]() -> Task<> {
+    co_await session.transaction.run_plan(plan, {}, IsolationLevel::kReadCommitted);
+  };
+  co_await run_unpublished_writes(session.transaction, session.loop.catalog_plans, *root,
+                                  copy_rows);
   co_await session.deferred_events.verify_table_keys(partition);
   for (const ForeignKey& key : partition->foreign_keys) {
     if (!partition->is_inherited(key.partition_oid)) continue;
@@ -190,6 +195,7 @@ Task<> attach_partition(SessionContext& session, DescriptorPtr parent,
   // An older snapshot can see rows in a table that is empty now.
   if (has_rows || co_await has_committed_entry(session, *table)) tree.attachment_id = allocate_id();
   co_await session.catalog.delete_entry(*table);
+  co_await renumber_published_subsets(session, *table, *parent);
   co_await store_partition_tree(session, root, changed, std::move(tree));
   if (has_rows) {
     co_await copy_attached_rows(session, *table);
@@ -230,7 +236,6 @@ Task<> detach_partition(SessionContext& session, DescriptorPtr parent, const ast
   co_await bind_table_expressions(session, table);
   const auto plan = co_await plan_row_copy(session, *partition, table, {});
   if (co_await load_new_table(session, table, plan) > 0) {
-    co_await reject_streamed_table(session, table, "detaching a partition with rows");
     const DescriptorPtr root = co_await lock_root_table(session, *partition);
     co_await record_detached_table(session, *root, table);
   }

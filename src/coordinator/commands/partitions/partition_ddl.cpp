@@ -7,7 +7,6 @@
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/partitions/partition_bounds.h"
 #include "coordinator/commands/partitions/retired_rows.h"
-#include "coordinator/logical/publication_ddl.h"
 
 namespace tessera {
 namespace {
@@ -127,11 +126,6 @@ Task<> create_partition(SessionContext& session, const ast::CreateTableStatement
 }
 
 Task<> drop_partition(SessionContext& session, DescriptorPtr partition) {
-  // A change feed would omit the transaction's changes of the retired rows.
-  if (session.published_writes.has_written(*partition)) {
-    co_await reject_streamed_table(session, *partition,
-                                   "DROP or DETACH after a write in the transaction");
-  }
   const DescriptorPtr root = co_await lock_root_table(session, *partition);
   const Partitioning& partitioning = root->partitioning;
   const Partition& removed = partitioning.get_partition(partition->oid);
@@ -155,18 +149,15 @@ Task<> drop_partition(SessionContext& session, DescriptorPtr partition) {
 }
 
 Task<> truncate_partition(SessionContext& session, DescriptorPtr partition) {
-  // The truncation replaces the omitted changes, unless the rows are published under an ancestor.
-  if (session.published_writes.has_written(*partition)) {
-    co_await reject_streamed_table(session, *partition, "TRUNCATE after a write in the transaction",
-                                   /*requires_via_root=*/true);
-  }
   const DescriptorPtr root = co_await lock_root_table(session, *partition);
   PartitionTree tree = root->partitioning.get_tree();
   const std::vector<RelationId> index_ids = list_index_ids(*root, partition->oid);
-  for (Partition& leaf : tree.partitions) {
-    if (!leaf.is_leaf() || !root->partitioning.is_within(leaf.oid, partition->oid)) continue;
-    tree.retired_rows.push_back({std::exchange(leaf.storage_number, tree.next_storage_number++),
-                                 leaf.oid, std::nullopt, index_ids});
+  for (Partition& member : tree.partitions) {
+    if (!root->partitioning.is_within(member.oid, partition->oid)) continue;
+    ++member.properties.truncation_count;
+    if (!member.is_leaf()) continue;
+    tree.retired_rows.push_back({std::exchange(member.storage_number, tree.next_storage_number++),
+                                 member.oid, std::nullopt, index_ids});
   }
   co_await store_partition_tree(session, root, *root, std::move(tree));
 }

@@ -112,12 +112,16 @@ CatalogPlans::CatalogPlans() {
   delete_dependency =
       plan_text("DELETE FROM tessera_dependencies" + referenced_key + " AND oid = $3");
 
-  RelationDescriptor definition_log = make_catalog_table(
-      kDefinitionLogId, "tessera_definition_log", 0,
-      {{"database_oid", kInt8}, {"oid", kInt8}, {"number", kInt8}, {"descriptor", kBytea}});
+  RelationDescriptor definition_log =
+      make_catalog_table(kDefinitionLogId, "tessera_definition_log", 0,
+                         {{"database_oid", kInt8},
+                          {"oid", kInt8},
+                          {"number", kInt8},
+                          {"descriptor", kBytea},
+                          {"hides_writes", kBool}});
   definition_log.primary_key_name.clear();
   insert_definition_change = plan_internal_statement(
-      "INSERT INTO tessera_definition_log VALUES ($1, $2, $3, $4)", {definition_log});
+      "INSERT INTO tessera_definition_log VALUES ($1, $2, $3, $4, $5)", {definition_log});
 
   const std::string query = "SELECT descriptor FROM tessera_catalog";
   lock_setup_record = plan_text(

@@ -4,6 +4,20 @@
 #include "types/row_codec.h"
 
 namespace tessera {
+namespace {
+
+Task<> insert_log_row(SessionTransaction& transaction, const CatalogPlans& plans,
+                      const RelationDescriptor& entry, bool is_dropped, bool hides_writes) {
+  if (!is_streamed_entry(entry)) co_return;
+  Row parameters{
+      Value::from_integer(entry.database_oid), Value::from_integer(entry.oid),
+      Value::from_integer(transaction.get_distributed_transaction().count_definition_change()),
+      Value::from_string(is_dropped ? "" : encode_relation_descriptor(entry)),
+      Value::from_bool(hides_writes)};
+  co_await transaction.run_plan(plans.insert_definition_change, std::move(parameters));
+}
+
+}  // namespace
 
 bool is_streamed_entry(const RelationDescriptor& entry) {
   return entry.kind == RelationKind::kPublication ||
@@ -14,13 +28,15 @@ bool is_streamed_entry(const RelationDescriptor& entry) {
 Task<> log_definition_change(SessionTransaction& transaction, const CatalogPlans& plans,
                              const RelationDescriptor* old_entry,
                              const RelationDescriptor* new_entry) {
-  const RelationDescriptor& entry = new_entry != nullptr ? *new_entry : *old_entry;
-  if (!is_streamed_entry(entry)) co_return;
-  Row parameters{
-      Value::from_integer(entry.database_oid), Value::from_integer(entry.oid),
-      Value::from_integer(transaction.get_distributed_transaction().count_definition_change()),
-      Value::from_string(new_entry != nullptr ? encode_relation_descriptor(entry) : "")};
-  co_await transaction.run_plan(plans.insert_definition_change, std::move(parameters));
+  return insert_log_row(transaction, plans, new_entry != nullptr ? *new_entry : *old_entry,
+                        /*is_dropped=*/new_entry == nullptr, /*hides_writes=*/false);
+}
+
+Task<> run_unpublished_writes(SessionTransaction& transaction, const CatalogPlans& plans,
+                              const RelationDescriptor& table, std::function<Task<>()> write_rows) {
+  co_await insert_log_row(transaction, plans, table, /*is_dropped=*/false, /*hides_writes=*/true);
+  co_await write_rows();
+  co_await log_definition_change(transaction, plans, &table, &table);
 }
 
 std::optional<DefinitionChange> decode_definition_change(std::string_view stored_row,
@@ -30,7 +46,9 @@ std::optional<DefinitionChange> decode_definition_change(std::string_view stored
   return DefinitionChange{
       .oid = static_cast<uint32_t>(row[1].get_integer()),
       .number = static_cast<uint32_t>(row[2].get_integer()),
-      .entry = row[3].get_string().empty() ? nullptr : decode_catalog_row(Row{row[3]})};
+      .entry = row[3].get_string().empty() ? nullptr : decode_catalog_row(Row{row[3]}),
+      // The rows of releases 0.5 to 0.8 lack this column.
+      .hides_writes = row.size() > 4 && row[4].is_true()};
 }
 
 }  // namespace tessera

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "coordinator/schema/catalog/catalog_plans.h"
 #include "coordinator/state/session_transaction.h"
 
@@ -13,6 +15,8 @@ struct DefinitionChange {
   uint32_t number = 0;
   // Null if the entry has been dropped.
   DescriptorPtr entry{};
+  // The table's writes up to its next change only move rows, so no feed sends them.
+  bool hides_writes = false;
 };
 
 // Whether `entry` is a publication or a non-temporary table.
@@ -22,6 +26,10 @@ bool is_streamed_entry(const RelationDescriptor& entry);
 Task<> log_definition_change(SessionTransaction& transaction, const CatalogPlans& plans,
                              const RelationDescriptor* old_entry,
                              const RelationDescriptor* new_entry);
+// Runs `write_rows`, whose writes to `table` no change feed sends. `table` is not a partition, and
+// must keep its definition.
+Task<> run_unpublished_writes(SessionTransaction& transaction, const CatalogPlans& plans,
+                              const RelationDescriptor& table, std::function<Task<>()> write_rows);
 // Returns nothing for the change of another database than `database_oid`.
 std::optional<DefinitionChange> decode_definition_change(std::string_view stored_row,
                                                          uint32_t database_oid);

@@ -130,7 +130,6 @@ const RelationUse* TargetLocks::record_targets(std::span<const RelationUse> uses
     if (!is_target(use)) continue;
     const uint32_t table_oid = use.relation->get_root_oid();
     const LockMode mode = get_target_mode(use, uses);
-    if (mode == LockMode::kRowExclusive) session_.published_writes.record_write(*use.relation);
     if (std::ranges::any_of(targets_, [&](const Target& target) {
           return target.table_oid == table_oid && target.mode == mode;
         })) {
