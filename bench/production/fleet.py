@@ -57,7 +57,7 @@ class Fleet:
         # One host for each address.
         self.machines = list({host.address: host for host in hosts + spare_hosts}.values())
         self.password = secrets.token_hex(16)
-        self.version_variables = {} if previous_binary else {"TESSERA_CLUSTER_VERSIONS": "1-1"}
+        self.version_variables = {"TESSERA_CLUSTER_VERSIONS": "1-1"}
 
     def get_machine_directory(self, host: Host) -> str:
         return f"{self.directory}-{host.address}"
@@ -109,7 +109,7 @@ class Fleet:
 
     def install_new_binary(self) -> None:
         """Each node uses it from its next start."""
-        self.version_variables = {}
+        self.version_variables = {"TESSERA_CLUSTER_VERSIONS": "1-2"}
         self.link_binary(TESSERA_BINARY)
 
     def write_hosts_file(self) -> None:

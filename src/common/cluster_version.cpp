@@ -14,18 +14,18 @@
 namespace tessera {
 
 VersionRange get_supported_versions() {
-  const VersionRange built_range;
   const char* text = std::getenv("TESSERA_CLUSTER_VERSIONS");
-  if (text == nullptr) return built_range;
+  if (text == nullptr) return {};
+  const VersionRange limits = get_simulated_versions();
   const std::pair<std::string, std::string> bounds = absl::StrSplit(text, absl::MaxSplits('-', 1));
   if (uint32_t min = 0, max = 0;
       absl::SimpleAtoi(bounds.first, &min) && absl::SimpleAtoi(bounds.second, &max)) {
     const VersionRange range{decode_cluster_version(min), decode_cluster_version(max)};
-    if (built_range.min <= range.min && min <= max && range.max <= built_range.max) return range;
+    if (limits.min <= range.min && min <= max && range.max <= limits.max) return range;
   }
   throw std::runtime_error(
       fmt::format(R"(TESSERA_CLUSTER_VERSIONS is "{}"; expected MIN-MAX within {})", text,
-                  format_version_range(built_range)));
+                  format_version_range(limits)));
 }
 
 ClusterVersion decode_cluster_version(uint32_t number) {

@@ -11,9 +11,8 @@ namespace tessera {
 enum class ClusterVersion : uint8_t {
   // The shards have not been placed, or only by release 0.8 or earlier.
   kUnassigned = 0,
+  // Release 0.9.
   kInitial = 1,
-  // Connection limits, stored settings and replica count changes, which older nodes would ignore.
-  kOnlineSettings = 2,
 };
 
 // The cluster versions at which a process can be a member, inclusive. The defaults are this
@@ -28,11 +27,18 @@ struct VersionRange {
   }
 
   ClusterVersion min = ClusterVersion::kInitial;
-  ClusterVersion max = ClusterVersion::kOnlineSettings;
+  ClusterVersion max = ClusterVersion::kInitial;
 };
 
-// Returns this build's range, or the part of it that TESSERA_CLUSTER_VERSIONS names as "MIN-MAX".
-// Throws std::runtime_error for any other value of that variable.
+// Returns this build's range with one more version, which adds no format.
+constexpr VersionRange get_simulated_versions() {
+  VersionRange range;
+  range.max = static_cast<ClusterVersion>(static_cast<uint8_t>(range.max) + 1);
+  return range;
+}
+
+// Returns this build's range. To simulate another release, tests set TESSERA_CLUSTER_VERSIONS to
+// "MIN-MAX" within get_simulated_versions(). Throws std::runtime_error for any other value.
 VersionRange get_supported_versions();
 
 // Saturates, so that no received number passes as a supported version.

@@ -93,8 +93,6 @@ class ReplicaCountPlanner {
 }  // namespace
 
 void validate_replica_count(const StateChange& change, int replica_count) {
-  require_cluster_version(change.next.cluster_version, ClusterVersion::kOnlineSettings,
-                          "a change of the replica count");
   if (replica_count < 1 || std::cmp_greater(replica_count, kMaxReplicaCount)) {
     throw SqlError(SqlState::kInvalidParameterValue, "replica count is {}; expected 1 to {}",
                    replica_count, kMaxReplicaCount);

@@ -12,7 +12,8 @@
 namespace tessera {
 
 // Nodes of different values cannot communicate, so a change needs a ClusterVersion instead.
-inline constexpr uint32_t kRpcProtocolVersion = 3;
+// Releases 0.8 and earlier have lower values.
+inline constexpr uint32_t kRpcProtocolVersion = 4;
 inline constexpr size_t kMaxRpcPayloadSize = size_t{256} << 20;
 // The limit before the handshake has succeeded.
 inline constexpr size_t kMaxHandshakePayloadSize = 4096;

@@ -124,8 +124,9 @@ class StreamRpcServer : public RpcServer {
   [[nodiscard]] std::optional<std::string> find_refusal_reason(
       const proto::RpcHandshake& message) const {
     if (message.protocol_version() != kRpcProtocolVersion) {
-      return fmt::format("protocol_version is {}; expected {}", message.protocol_version(),
-                         kRpcProtocolVersion);
+      return fmt::format("the connecting binary is too {}: protocol_version is {}; expected {}",
+                         message.protocol_version() < kRpcProtocolVersion ? "old" : "new",
+                         message.protocol_version(), kRpcProtocolVersion);
     }
     if (const VersionRange range = read_version_range(message);
         !range.overlaps_range(supported_versions_)) {

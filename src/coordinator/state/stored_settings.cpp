@@ -80,7 +80,6 @@ Task<> check_connection_limits(SessionContext& session,
 Task<> reload_system_settings(SessionContext& session) {
   (co_await session.access.load_rights()).require_superuser("reload the configuration");
   LoopContext& loop = session.loop;
-  if (loop.cluster_view.get_map().cluster_version < ClusterVersion::kOnlineSettings) co_return;
   proto::ReloadSettingsRequest request;
   *request.mutable_settings() =
       (co_await session.access.load_roles())->get_list().system_settings();

@@ -1,6 +1,7 @@
 """Rolling upgrades and rollbacks between two releases.
 
-TESSERA_PREVIOUS_BINARY names the old one. By default it is this build at cluster version 1.
+TESSERA_PREVIOUS_BINARY names the old one. By default it is this build at cluster version 1. The new
+one is this build with the cluster versions 1 and 2.
 """
 
 import itertools
@@ -20,13 +21,16 @@ from harness.programs import TESSERA_BINARY, run_program
 
 PREVIOUS_BINARY = os.environ.get("TESSERA_PREVIOUS_BINARY")
 OLD_VARIABLES = {"TESSERA_CLUSTER_VERSIONS": "1-1"}
-GATED_STATEMENT = "ALTER DATABASE tessera SET lock_timeout = '7s'"
+
+
+@pytest.fixture(autouse=True)
+def select_new_release(monkeypatch):
+    monkeypatch.setenv("TESSERA_CLUSTER_VERSIONS", "1-2")
 
 
 def run_old_release(cluster, *arguments, check=True):
-    variables = {} if PREVIOUS_BINARY else OLD_VARIABLES
     return run_program(PREVIOUS_BINARY or TESSERA_BINARY, *arguments, "--data-dir",
-                       cluster.directory, environment=os.environ | variables, check=check)
+                       cluster.directory, environment=os.environ | OLD_VARIABLES, check=check)
 
 
 @pytest.fixture
@@ -53,7 +57,9 @@ SCHEMA = """
         UPDATE accounts SET balance = balance - 1 WHERE id = transfer_id % 50;
         UPDATE accounts SET balance = balance + 1 WHERE id = 50 + transfer_id % 47;
         INSERT INTO transfers VALUES (transfer_id);
-    END $$"""
+    END $$;
+    CREATE ROLE application LOGIN PASSWORD 'secret';
+    GRANT SELECT, INSERT, UPDATE ON accounts, transfers TO application"""
 CLIENT_COUNT = 4
 
 
@@ -81,7 +87,8 @@ def run_verified_load(cluster):
     """Yields the history, and finally compares it with the tables."""
     cluster.run_script(SCHEMA)
     parameters = cluster.get_connection_parameters() | {
-        "port": cluster.get_shared_environment()["PGPORT"]}
+        "port": cluster.get_shared_environment()["PGPORT"], "user": "application",
+        "password": "secret"}
     stop_event, history, transfer_ids = threading.Event(), {}, itertools.count()
     clients = [start_thread(run_transfers, parameters, transfer_ids, stop_event, history)
                for _ in range(CLIENT_COUNT)]
@@ -105,15 +112,10 @@ def run_verified_load(cluster):
 def upgrade_and_roll_back(cluster):
     cluster.run_command("upgrade", "--no-finalize")
     assert read_versions(cluster) == ([2], 1)
-    with cluster.open_connection() as connection:
-        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="cluster version 2"):
-            connection.execute(GATED_STATEMENT)
     run_old_release(cluster, "cluster", "upgrade")
     assert read_versions(cluster) == ([1], 1)
     assert "The cluster version is 2." in cluster.run_command("upgrade").stdout
     wait_until(lambda: read_versions(cluster) == ([2], 2))
-    cluster.run_script(GATED_STATEMENT)
-    assert cluster.run_script("SHOW lock_timeout") == "7s"
 
 
 @pytest.mark.slow

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/sql_error.h"
 #include "simulation/controller/controller_test_cluster.h"
 
 namespace tessera {
@@ -8,8 +9,8 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr VersionRange kOldRange{ClusterVersion::kInitial, ClusterVersion::kInitial};
-constexpr VersionRange kNewRange;
+constexpr VersionRange kOldRange;
+constexpr VersionRange kNewRange = get_simulated_versions();
 
 // Every process has the new binary, and the cluster has the old version.
 class Upgrade : public testing::Test {
@@ -65,10 +66,15 @@ TEST_F(Upgrade, NewFormatsWaitUntilEveryWorkerHasSavedTheVersion) {
   simulator_.run_for(2s);
   EXPECT_THAT(coordinator_.get_termination_reason(), HasSubstr("too old"));
   EXPECT_EQ(cluster_.get_map().cluster_version, kOldRange.max);
+  const auto use_new_feature = [&] {
+    require_cluster_version(cluster_.get_map().cluster_version, kNewRange.max, "a new feature");
+  };
+  EXPECT_THROW(use_new_feature(), SqlError);
   worker_.resume_process();
   EXPECT_EQ(cluster_.wait_for_outcome(outcome), "");
   simulator_.run_for(1s);
   EXPECT_EQ(cluster_.get_map().cluster_version, kNewRange.max);
+  EXPECT_NO_THROW(use_new_feature());
 }
 
 TEST_F(Upgrade, LostMetadataNeitherFinalizesNorRollsBack) {

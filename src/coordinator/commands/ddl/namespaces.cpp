@@ -116,7 +116,7 @@ Task<> create_database(SessionContext& session, const ast::CreateDatabaseStateme
     if (option.name == "owner") {
       owner = option.value.value_or("");
     } else if (option.name == "connection_limit") {
-      connection_limit = parse_connection_limit(session, option);
+      connection_limit = parse_connection_limit(option);
     } else {
       validate_database_option(option);
     }

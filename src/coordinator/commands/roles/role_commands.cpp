@@ -83,8 +83,7 @@ Task<> apply_option(SessionContext& session, RoleEditor& editor,
             .get_integer());
   } else if (option.name == "connectionlimit") {
     role.clear_connection_limit();
-    if (const auto limit = parse_connection_limit(session, option))
-      role.set_connection_limit(*limit);
+    if (const auto limit = parse_connection_limit(option)) role.set_connection_limit(*limit);
   } else {
     throw SqlError(SqlState::kFeatureNotSupported, "SYSID of a role is not supported");
   }

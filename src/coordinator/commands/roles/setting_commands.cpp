@@ -14,11 +14,6 @@ namespace {
 
 using SettingList = google::protobuf::RepeatedPtrField<proto::Role::Setting>;
 
-void require_stored_settings(const SessionContext& session, std::string_view feature) {
-  require_cluster_version(session.loop.cluster_view.get_map().cluster_version,
-                          ClusterVersion::kOnlineSettings, feature);
-}
-
 // Locks the entry, so that the database cannot be dropped meanwhile.
 Task<DescriptorPtr> lock_database(SessionContext& session, std::string name) {
   const ast::ObjectName object{.kind = ast::ObjectKind::kDatabase,
@@ -26,8 +21,7 @@ Task<DescriptorPtr> lock_database(SessionContext& session, std::string name) {
   co_return co_await lock_object(session, object, /*requires_kind=*/true);
 }
 
-void authorize_stored_setting(const SessionContext& session, const ast::SetStatement& change,
-                              bool is_superuser) {
+void authorize_stored_setting(const ast::SetStatement& change, bool is_superuser) {
   if (is_role_setting(change.name)) {
     throw SqlError(SqlState::kFeatureNotSupported, R"(a stored value for "{}" is not supported)",
                    change.name);
@@ -39,8 +33,6 @@ void authorize_stored_setting(const SessionContext& session, const ast::SetState
     throw SqlError(SqlState::kInsufficientPrivilege,
                    R"(permission denied to change a role's parameter "{}")", definition->name);
   }
-  if (definition->name == "tessera.max_statement_timeout")
-    require_stored_settings(session, definition->name);
 }
 
 // `owner` completes "the settings of".
@@ -48,7 +40,7 @@ void edit_settings(const SessionContext& session, const RoleEditor& editor,
                    const ast::SetStatement& change, std::string_view owner, SettingList& settings) {
   using enum ast::SetStatement::Kind;
   const bool is_superuser = editor.get_actor().is_superuser();
-  authorize_stored_setting(session, change, is_superuser);
+  authorize_stored_setting(change, is_superuser);
   const SettingDefinition* definition = find_setting_definition(change.name);
   const std::string name(definition == nullptr ? change.name : definition->name);
   const auto is_replaced = [&](const proto::Role::Setting& setting) {
@@ -105,8 +97,6 @@ Task<> apply_database_drop(RoleEditor& editor, uint32_t database_oid) {
 
 Task<> change_stored_setting(SessionContext& session,
                              const ast::StoredSettingStatement& statement) {
-  if (!statement.role || statement.database)
-    require_stored_settings(session, statement.command_tag);
   DescriptorPtr database;
   if (statement.database) database = co_await lock_database(session, *statement.database);
   if (!statement.role) {
@@ -119,15 +109,13 @@ Task<> change_stored_setting(SessionContext& session,
   });
 }
 
-std::optional<uint32_t> parse_connection_limit(const SessionContext& session,
-                                               const ast::Option& option) {
+std::optional<uint32_t> parse_connection_limit(const ast::Option& option) {
   int32_t limit = -1;
   if (option.value && !absl::SimpleAtoi(*option.value, &limit))
     throw SqlError(SqlState::kSyntaxError, "{} requires an integer value", option.name);
   if (limit < -1)
     throw SqlError(SqlState::kInvalidParameterValue, "invalid connection limit: {}", limit);
   if (limit == -1) return std::nullopt;
-  require_stored_settings(session, "CONNECTION LIMIT");
   return limit;
 }
 
@@ -146,8 +134,7 @@ Task<> alter_database(SessionContext& session, const ast::AlterDatabaseStatement
       throw SqlError(SqlState::kFeatureNotSupported, "ALTER DATABASE with {} is not supported",
                      absl::AsciiStrToUpper(option.name));
     }
-    co_await set_database_connection_limit(session, database->oid,
-                                           parse_connection_limit(session, option));
+    co_await set_database_connection_limit(session, database->oid, parse_connection_limit(option));
   }
 }
 
