@@ -90,8 +90,9 @@ struct BindingContext {
   bool exposes_row_keys = false;
   // The last value of INSERT ... SELECT is the row's key. The table has no primary key.
   bool assigns_row_keys = false;
-  // Null if no policy applies; see row_security.h.
-  const RowSecurityRules* row_security = nullptr;
+  // Null if no policy applies; see row_security.h. The planner refuses a table with row security
+  // unless this has been set.
+  std::optional<const RowSecurityRules*> row_security{};
   // That of the database. kDefault sorts by bytes.
   Collation default_collation = Collation::kDefault;
 };

@@ -15,7 +15,7 @@ namespace {
 const std::vector<uint32_t>* find_policy_oids(const BindingContext& context,
                                               const RelationDescriptor* view,
                                               const RelationDescriptor& table) {
-  const RowSecurityRules* rules = context.row_security;
+  const RowSecurityRules* rules = context.row_security.value_or(nullptr);
   if (rules == nullptr) return nullptr;
   const auto entry = rules->policy_oids.find({view != nullptr ? view->oid : 0, table.oid});
   if (entry == rules->policy_oids.end()) return nullptr;

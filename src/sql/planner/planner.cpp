@@ -369,10 +369,26 @@ std::shared_ptr<const StatementPlan> plan_semi_joins(const StatementBinder& bind
 
 }  // namespace
 
+namespace {
+
+// A caller that has forgotten the policies would otherwise get a plan that returns all rows.
+void require_row_security_rules(const BindingContext& context) {
+  if (context.row_security.has_value()) return;
+  for (const auto& table : context.tables) {
+    if (!table || !table->has_row_security) continue;
+    throw SqlError(SqlState::kInternalError,
+                   R"(a statement on table "{}" was planned without its row security rules)",
+                   table->name);
+  }
+}
+
+}  // namespace
+
 PlannedStatement plan_statement(const ast::Statement& statement, const BindingContext& context,
                                 std::span<const DataType> declared_parameter_types,
                                 ParameterPolicy parameter_policy, bool locks_on_demand,
                                 bool is_cursor) {
+  require_row_security_rules(context);
   RecordTypeReferences record_types;
   const RecordTypeScope type_scope(&record_types);
   const auto* cursor = std::get_if<ast::DeclareCursorStatement>(&statement.node);
@@ -408,6 +424,7 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
 
 PlannedCopy plan_copy_from(const ast::CopyStatement& statement, const BindingContext& context,
                            bool is_restore) {
+  require_row_security_rules(context);
   BoundCopy copy = bind_copy_from(statement, context);
   auto relation = copy.insert.relation;
   PlanningContext planning_context{.estimator = Estimator(context)};

@@ -153,3 +153,45 @@ def test_commit_keeps_concurrent_revocation_from_its_member(connections, stateme
     check_equal(fetch_value(monitor, """SELECT ARRAY[pg_has_role('staff_a', 'staff_b', 'MEMBER'),
         pg_has_role('staff_a', 'staff_c', 'MEMBER'), pg_has_role('staff_a', 'staff_e', 'MEMBER')]
         """), [True, False, True])
+
+
+def list_scoped_settings(connection):
+    return fetch_value(connection, """SELECT array_agg(setting ORDER BY setting)
+        FROM pg_db_role_setting, unnest(setconfig) setting WHERE setdatabase <> 0""")
+
+
+def test_role_changes_keep_concurrently_stored_settings(connections):
+    first, second, monitor = connections
+    database = fetch_value(monitor, "SELECT quote_ident(current_database())")
+    first.execute(f"""BEGIN; CREATE ROLE staff_d;
+        ALTER ROLE staff_d IN DATABASE {database} SET lock_timeout = '1s';
+        SAVEPOINT s; ALTER DATABASE {database} SET lock_timeout = '2s'; ROLLBACK TO s""")
+    second.execute("ALTER SYSTEM SET work_mem = '77MB'")
+    check_equal(list_scoped_settings(monitor), None)
+    check_equal(get_sqlstate(first, "COMMIT"), "00000")
+    first.execute("BEGIN; ALTER ROLE staff_a CREATEDB")
+    second.execute(f"ALTER ROLE staff_b IN DATABASE {database} SET lock_timeout = '4s'")
+    check_equal(get_sqlstate(first, "COMMIT"), "00000")
+    check_equal(list_scoped_settings(monitor), ["lock_timeout=1s", "lock_timeout=4s"])
+    check_equal(fetch_value(monitor, "SELECT array_agg(setting) FROM pg_file_settings"), ["77MB"])
+    second.execute("ALTER SYSTEM RESET ALL")
+    second.execute("DROP ROLE staff_d")
+    check_equal(list_scoped_settings(monitor), ["lock_timeout=4s"])
+
+
+def test_changes_of_one_setting_scope_wait(connections):
+    monitor = connections[2]
+    check_equal(run_after_wait(connections, "ALTER ROLE ALL SET work_mem = '77MB'",
+                               "ALTER ROLE ALL SET lock_timeout = '9s'"), "00000")
+    query = "SELECT setconfig FROM pg_db_role_setting WHERE setdatabase = 0 AND setrole = 0"
+    settings = fetch_value(monitor, query)
+    monitor.execute("ALTER ROLE ALL RESET ALL")
+    check_equal(settings, ["work_mem=77MB", "lock_timeout=9s"])
+
+
+def test_new_policy_keeps_its_role_from_being_dropped(connections):
+    connections[2].execute("CREATE TABLE salaries (id int)")
+    sqlstate = run_after_wait(connections, "CREATE POLICY own ON salaries TO staff_a USING (true)",
+                              "DROP ROLE staff_a")
+    connections[2].execute("DROP TABLE salaries")
+    check_equal(sqlstate, "2BP01")

@@ -59,3 +59,32 @@ def test_restored_policies_hide_the_same_rows(start_cluster, tmp_path, tool):
     assert len(connection.execute(query).fetchall()) == 10
     connection.execute("SET ROLE tenant")
     assert connection.execute(query).fetchall() == [(1,), (3,), (5,), (7,)]
+
+
+@pytest.mark.parametrize("start, query", [
+    pytest.param("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM members",
+                 "SELECT id FROM orders WHERE tenant >= 0 ORDER BY id", id="index_after_snapshot"),
+    pytest.param("BEGIN; DECLARE rows CURSOR FOR SELECT id FROM orders ORDER BY id FOR UPDATE",
+                 "FETCH ALL rows", id="cursor"),
+])
+def test_statement_that_is_planned_again_keeps_its_policies(cluster, start, query):
+    cluster.create_role("tenant")
+    admin = cluster.open_connection()
+    admin.execute(SCHEMA)
+    tenant = cluster.open_role_connection("tenant")
+    tenant.execute(start)
+    admin.execute("CREATE INDEX ON orders (tenant)")
+    assert tenant.execute(query).fetchall() == [(1,), (3,), (5,), (7,)]
+
+
+def test_drop_owned_removes_policies_and_column_privileges_but_no_subscription(cluster):
+    cluster.create_role("tenant")
+    admin = cluster.open_connection()
+    admin.execute(f"{SCHEMA}; GRANT UPDATE (flags) ON orders TO tenant")
+    admin.execute("""ALTER ROLE tenant SUPERUSER; SET ROLE tenant;
+        CREATE SUBSCRIPTION feed CONNECTION 'dbname=unused' PUBLICATION changes
+            WITH (connect = false, slot_name = NONE); RESET ROLE""")
+    admin.execute("DROP OWNED BY tenant")
+    assert admin.execute("SELECT policyname FROM pg_policies").fetchall() == [("small",)]
+    assert admin.execute("SELECT subname FROM pg_subscription").fetchall() == [("feed",)]
+    admin.execute("DROP SUBSCRIPTION feed; DROP ROLE tenant")

@@ -298,6 +298,18 @@ TEST_F(Planner, RunsTheDeepestExpressions) {
             "1");
 }
 
+TEST(PlannerRowSecurity, RefusesATableWhoseRulesAreUnknown) {
+  const std::shared_ptr<const RelationDescriptor> tables[] = {std::make_shared<RelationDescriptor>(
+      RelationDescriptor{.name = "orders",
+                         .columns = {{.name = "id", .type = TypeId::kInt4}},
+                         .has_row_security = true})};
+  const ast::Statement query = std::move(parse_statements("TABLE orders").front());
+  BindingContext context{.tables = tables};
+  EXPECT_THROW(plan_statement(query, context), SqlError);
+  context.row_security = nullptr;
+  EXPECT_EQ(plan_statement(query, context).plan->result_columns.size(), 1);
+}
+
 TEST_F(Planner, BoundsExpressionsThatDoubleWithEachLevel) {
   const std::string between =
       repeat_text("(", 40) + "(a > 0)" + repeat_text(" BETWEEN false AND true)", 40);

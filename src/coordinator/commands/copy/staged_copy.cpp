@@ -81,7 +81,9 @@ class CopyInsertion {
     const bool is_restore = is_restore_copy(statement_, session_.settings);
     co_await run_binding(
         session_,
-        [&](const BindingContext& context) {
+        [&](BindingContext context) {
+          // The plan of copy_from_client has refused a restricted table.
+          context.row_security = nullptr;
           plan = plan_copy_from(statement_, context, is_restore).plan;
         },
         tables);

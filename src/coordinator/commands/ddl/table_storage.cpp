@@ -110,6 +110,8 @@ Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
         session,
         [&](BindingContext context) {
           context.is_restore = is_restore;
+          // A validation or a rewrite covers all rows.
+          context.row_security = nullptr;
           context.exposes_row_keys =
               options.keeps_row_keys || options.manifest || options.distribution_manifest ||
               !options.selected_keys.empty() || !options.omitted_keys.empty();
