@@ -93,6 +93,7 @@ proto::NotificationRelayStatus NotificationQueue::read_status(uint64_t position,
   status.set_epoch(epoch_);
   status.set_start_position(start_position_);
   status.set_end_position(get_end_position());
+  status.set_usage(static_cast<double>(pending_byte_count_) / kMaxQueueByteCount);
   for (size_t byte_count = 0; position >= start_position_ && position < get_end_position() &&
                               byte_count < kMaxStatusByteCount;
        ++position) {

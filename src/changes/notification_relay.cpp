@@ -27,13 +27,16 @@ class NotificationRelay {
     released_.notify_all();
   }
 
-  void handle_update(proto::NotificationUpdateRequest request, RpcCaller caller) {
+  Task<> handle_update(proto::NotificationUpdateRequest request, RpcCaller caller) {
     try {
+      const bool is_announcement = request.has_batch();
       NotificationQueue& queue = open_queue();
       const uint64_t old_position = queue.get_end_position();
       queue.apply_update(std::move(request), loop_.get_time());
       if (queue.get_end_position() != old_position) released_.notify_all();
-      rpc_node_.send_response(caller, queue.read_status(UINT64_MAX, loop_.get_time()));
+      const proto::NotificationRelayStatus status = queue.read_status(UINT64_MAX, loop_.get_time());
+      if (is_announcement) co_await confirm_primary();
+      rpc_node_.send_response(caller, status);
     } catch (const SqlError& error) {
       rpc_node_.send_error(caller, error);
     }
@@ -45,9 +48,11 @@ class NotificationRelay {
           queue.get_epoch() == request.epoch() && queue.get_end_position() == request.position())
         co_await released_.wait_for_notification(loop_, loop_.get_time() + kMaxReadWait);
       NotificationQueue& queue = open_queue();
-      const uint64_t position =
-          queue.get_epoch() == request.epoch() ? request.position() : UINT64_MAX;
-      rpc_node_.send_response(caller, queue.read_status(position, loop_.get_time()));
+      const bool is_new_reader = queue.get_epoch() != request.epoch();
+      const proto::NotificationRelayStatus status =
+          queue.read_status(is_new_reader ? UINT64_MAX : request.position(), loop_.get_time());
+      if (is_new_reader) co_await confirm_primary();
+      rpc_node_.send_response(caller, status);
     } catch (const SqlError& error) {
       rpc_node_.send_error(caller, error);
     }
@@ -77,6 +82,13 @@ class NotificationRelay {
     }
     if (!queue_) queue_.emplace(loop_.generate_random() | 1);
     return *queue_;
+  }
+
+  // Follows open_queue, for a response that claims that the queue is the current one. The lease
+  // does not prove that after a pause in which the clocks have stopped. Throws 40001.
+  Task<> confirm_primary() {
+    const std::shared_ptr<ShardParticipant> primary = shards_.find_primary(kNotificationShardId);
+    co_await primary->wait_for_lease(/*timestamp=*/0, primary->start_confirmation_round());
   }
 
   // Only the queue of the immediate predecessor has all notifications.
@@ -125,8 +137,8 @@ void register_notification_relay(RpcNode& rpc_node, ClusterView& view, ShardSet&
         relay->handle_handover(request, caller);
       });
   rpc_node.register_handler<proto::NotificationUpdateRequest>(
-      [relay](proto::NotificationUpdateRequest request, RpcCaller caller) {
-        relay->handle_update(std::move(request), caller);
+      [relay, &rpc_node](proto::NotificationUpdateRequest request, RpcCaller caller) {
+        rpc_node.get_loop().spawn_task(relay->handle_update(std::move(request), caller));
       });
   rpc_node.register_handler<proto::NotificationReadRequest>(
       [relay, &rpc_node](proto::NotificationReadRequest request, RpcCaller caller) {

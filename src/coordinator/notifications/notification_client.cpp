@@ -73,6 +73,10 @@ Task<NotificationClient::Status> NotificationClient::send_update(Update update) 
   return call_relay(std::move(update));
 }
 
+Task<NotificationClient::Status> NotificationClient::fetch_status() {
+  return call_relay(proto::NotificationReadRequest());
+}
+
 void NotificationClient::start_update(TransactionId id, Update::State state) {
   Update update;
   update.set_transaction_id(id);
@@ -99,7 +103,7 @@ Task<uint64_t> NotificationClient::add_listener(int32_t process_id,
                                                 NotificationListener& listener) {
   while (true) {
     const uint64_t subscription_count = subscription_count_;
-    const Status status = co_await call_relay(proto::NotificationReadRequest());
+    const Status status = co_await fetch_status();
     if (!listeners_.empty() && status.epoch() != epoch_) {
       // The response can be older than the subscription.
       if (subscription_count != subscription_count_) continue;

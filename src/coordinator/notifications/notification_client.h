@@ -39,6 +39,9 @@ class NotificationClient {
   // The same without waiting. After a failure, the transaction becomes overdue.
   void start_update(TransactionId id, Update::State state);
 
+  // Throws 40001 if the relay is unavailable.
+  Task<Status> fetch_status();
+
   // Returns a position from which `listener` gets all batches, or handle_loss. Throws 40001.
   Task<uint64_t> add_listener(int32_t process_id, NotificationListener& listener);
   void remove_listener(int32_t process_id) { listeners_.erase(process_id); }

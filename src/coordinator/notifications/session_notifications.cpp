@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -43,8 +44,6 @@ struct SessionNotifications::Commands {
   absl::flat_hash_set<std::pair<std::string_view, std::string_view>> notifications;
   size_t byte_count = 0;
   PoolCharge charge;
-  // The channels that prepare_commit has added.
-  std::vector<std::string> new_channels;
   // Has a transaction id once the relay can know the transaction.
   Update update;
 };
@@ -101,6 +100,9 @@ class SessionNotifications::Inbox final : public NotificationListener {
 
   // By channel, the position of the first batch after its LISTEN.
   std::map<std::string, uint64_t> start_positions;
+  // By committed channel, the ordinal of its LISTEN.
+  std::map<std::string, uint64_t> ordinals;
+  uint64_t listen_count = 0;
 
  private:
   struct Message {
@@ -182,8 +184,7 @@ Task<> SessionNotifications::prepare_commit() {
     } else if (action == CommandAction::kListen) {
       if (!inbox_) inbox_ = std::make_unique<Inbox>(*this);
       if (!position) position = co_await client.add_listener(session_.process_id, *inbox_);
-      if (inbox_->start_positions.try_emplace(channel, *position).second)
-        commands_->new_channels.push_back(channel);
+      inbox_->start_positions.try_emplace(channel, *position);
     }
   }
   if (position) co_await client.wait_for_earlier_queues(transaction);
@@ -232,18 +233,30 @@ void SessionNotifications::clear_commands(bool is_committed) {
   const std::unique_ptr<Commands> commands = std::move(commands_);
   command_count_ = 0;
   if (!inbox_) return;
-  std::map<std::string, uint64_t>& channels = inbox_->start_positions;
+  std::map<std::string, uint64_t>& ordinals = inbox_->ordinals;
   if (is_committed) {
-    const std::map<std::string, uint64_t> all_channels = channels;
     for (const auto& [action, channel, payload] : commands->list) {
-      if (action == CommandAction::kListen) channels[channel] = all_channels.at(channel);
-      if (action == CommandAction::kUnlisten && channel.empty()) channels.clear();
-      if (action == CommandAction::kUnlisten) channels.erase(channel);
+      if (action == CommandAction::kListen) ordinals.try_emplace(channel, inbox_->listen_count++);
+      if (action == CommandAction::kUnlisten && channel.empty()) ordinals.clear();
+      if (action == CommandAction::kUnlisten) ordinals.erase(channel);
     }
-  } else {
-    for (const std::string& channel : commands->new_channels) channels.erase(channel);
   }
-  if (channels.empty()) inbox_.reset();
+  std::erase_if(inbox_->start_positions,
+                [&](const auto& entry) { return !ordinals.contains(entry.first); });
+  if (ordinals.empty()) inbox_.reset();
+}
+
+std::vector<std::string> SessionNotifications::list_channels() const {
+  std::vector<std::string> channels;
+  if (!inbox_) return channels;
+  for (const auto& [channel, ordinal] : inbox_->ordinals) channels.push_back(channel);
+  std::ranges::sort(channels, {},
+                    [this](const std::string& channel) { return inbox_->ordinals.at(channel); });
+  return channels;
+}
+
+Task<double> SessionNotifications::fetch_queue_usage() {
+  co_return (co_await session_.loop.notification_client->fetch_status()).usage();
 }
 
 void SessionNotifications::send_notifications() { inbox_->send_messages(); }

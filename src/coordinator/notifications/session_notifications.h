@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/sql_error.h"
 #include "runtime/task.h"
@@ -29,6 +30,11 @@ class SessionNotifications {
   // Serves as a mark for undo_commands.
   [[nodiscard]] size_t get_command_count() const { return command_count_; }
   void undo_commands(size_t kept_count);
+
+  // Returns the channels of the committed LISTEN commands, oldest first.
+  [[nodiscard]] std::vector<std::string> list_channels() const;
+  // Returns the used fraction of the cluster's queue. Throws 40001.
+  Task<double> fetch_queue_usage();
 
   // If there are commands, these two precede and follow the commit. finish_commit never throws.
   Task<> prepare_commit();

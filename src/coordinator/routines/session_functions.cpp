@@ -27,6 +27,7 @@
 #include "coordinator/state/stored_settings.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/functions/casts.h"
+#include "types/array.h"
 #include "types/distribution.h"
 #include "types/oid_alias.h"
 #include "types/time_zone.h"
@@ -390,6 +391,17 @@ Task<Value> add_notification(Call call) {
   co_return make_void();
 }
 
+Task<Value> list_listening_channels(Call call) {
+  Row channels;
+  for (const std::string& channel : call.session.notifications.list_channels())
+    channels.push_back(Value::from_string(channel));
+  co_return make_array(channels);
+}
+
+Task<Value> fetch_notification_queue_usage(Call call) {
+  co_return Value::from_float(co_await call.session.notifications.fetch_queue_usage());
+}
+
 // Returns the host or the port, by the result type.
 template <const SocketAddress SessionContext::* kAddress>
 Task<Value> get_connection_address(Call call) {
@@ -642,6 +654,10 @@ FunctionTable::FunctionTable() {
   auto& notify = add_function("pg_notify", {kText, kText}, kVoid, kVolatile, add_notification);
   notify.is_strict = false;
   notify.has_commit_work = true;
+  add_function(fmt::format("{}pg_listening_channels", kCatalogSetPrefix), {}, kTextArray, kStable,
+               list_listening_channels);
+  add_function("pg_notification_queue_usage", {}, kFloat8, kVolatile,
+               fetch_notification_queue_usage);
   for (const auto& [suffix, type] : {std::pair("addr", kInet), std::pair("port", kInt4)}) {
     add_function(fmt::format("inet_client_{}", suffix), {}, type, kStable,
                  get_connection_address<&SessionContext::client_address>);

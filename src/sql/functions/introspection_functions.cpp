@@ -159,7 +159,9 @@ void register_introspection_functions(RegistryBuilder& builder) {
                         {"barelabel", kBool},
                         {"catdesc", kText},
                         {"baredesc", kText}};
-  // The results of these two come from the catalog: see kCatalogSetPrefix.
+  // The results of these three come from the session: see kCatalogSetPrefix.
+  builder.add_set_function("pg_listening_channels", {}, kText, [] { return Value(); }).volatility =
+      Volatility::kStable;
   builder
       .add_set_function("pg_partition_ancestors", {kRegclass}, kRegclass,
                         [](const Value& /*relation*/) { return Value(); })

@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from harness.concurrency import wait_until
 from harness.placements import read_replica_roles
+from harness.statements import fetch_value, receive_sqlstate, send_statement
 
 
 def open_listener(server, coordinator_index=1):
@@ -66,6 +68,43 @@ def test_listening_starts_and_ends_with_a_commit(server):
     assert received == ["a", "b", "c"]
     connection.execute("COMMIT; NOTIFY events, 'e'")
     assert received == ["a", "b", "c", "d", "e"]
+
+
+def test_listening_channels_are_those_of_committed_commands(server):
+    connection = server.open_connection()
+    for statement, expected_channels in [
+        ("LISTEN orders; LISTEN events; LISTEN orders", ["orders", "events"]),
+        ("BEGIN; LISTEN audits; UNLISTEN orders", ["orders", "events"]),
+        ("COMMIT", ["events", "audits"]),
+        ("BEGIN; UNLISTEN *; LISTEN orders; ROLLBACK", ["events", "audits"]),
+        ("UNLISTEN events; LISTEN events", ["audits", "events"]), ("DISCARD ALL", []),
+    ]:
+        connection.execute(statement)
+        for query in ["SELECT pg_listening_channels()", "SELECT * FROM pg_listening_channels()"]:
+            assert [row[0] for row in connection.execute(query)] == expected_channels, statement
+
+
+def test_queue_is_empty_after_its_transactions_have_ended(database):
+    connection = open_listener(database)
+    connection.execute("NOTIFY events")
+    wait_until(lambda: fetch_value(connection, "SELECT pg_notification_queue_usage()") == 0)
+
+
+def test_restarted_statement_notifies_once(database):
+    """The UPDATE starts again after its wait, and calls pg_notify with the new value."""
+    listener = open_listener(database)
+    writer, sender, monitor = (database.open_connection() for _ in range(3))
+    writer.execute("""CREATE TABLE items (id int PRIMARY KEY, value int);
+        SELECT create_distributed_table('items', 'id'); INSERT INTO items VALUES (1, 0)""")
+    writer.execute("BEGIN; UPDATE items SET value = 1")
+    send_statement(sender, """UPDATE items
+        SET value = value + length(pg_notify('events', value::text)::text)""")
+    wait_until(lambda: fetch_value(monitor, f"SELECT pg_blocking_pids({sender.info.backend_pid})"))
+    writer.execute("COMMIT")
+    assert receive_sqlstate(sender) == "00000"
+    sender.execute("NOTIFY events, 'end'")
+    payloads = read_payloads(listener, 2)
+    assert payloads == ["1", "end"]
 
 
 @pytest.mark.parametrize("arguments", ["'', ''", "NULL, ''", "repeat('x', 64), ''",

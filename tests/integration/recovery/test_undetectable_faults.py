@@ -63,6 +63,7 @@ def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster):
                  "UPDATE items SET amount = 1 WHERE id = 2", id="write"),
     pytest.param("SELECT get_number()", FUNCTION.format(1), id="function"),
     pytest.param("TABLE numbers", VIEW.format(1), id="view"),
+    pytest.param("SELECT pg_notification_queue_usage()", "NOTIFY events", id="notify_queue"),
     pytest.param("SET LOCAL ROLE clerk; SELECT 0", "DROP ROLE clerk", id="role"),
     pytest.param("SET LOCAL ROLE clerk; SELECT (nextval('ids') > 1000)::int",
                  "SELECT setval('ids', 1000)", id="sequence_of_ordinary_role"),
