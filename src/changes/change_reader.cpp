@@ -249,6 +249,7 @@ Task<> ChangeReader::read_relation(Timestamp timestamp, RelationId id,
   search.mutable_shard_ids()->Assign(shard_ids.begin(), shard_ids.end());
   search.set_timestamp(timestamp);
   search.add_relation_ids(id);
+  search.set_finds_loaded_rows(true);
   shard_ids = co_await find_nonempty_shards(loop_, view_, std::move(search));
   proto::ChangePageRequest request;
   request.set_timestamp(timestamp);

@@ -401,6 +401,7 @@ Task<proto::ChangeBatch> read_changes(ShardSet& shards, const proto::ChangeBatch
 Task<proto::NonemptyShards> read_changes(ShardSet& shards,
                                          const proto::NonemptyShardRequest& request) {
   proto::NonemptyShards result;
+  const Timestamp snapshot = request.timestamp() - (request.finds_loaded_rows() ? 1 : 0);
   ChangeSlice time_slice(shards.get_environment().loop);
   for (const ShardId shard_id : request.shard_ids()) {
     bool is_empty = true;
@@ -409,7 +410,7 @@ Task<proto::NonemptyShards> read_changes(ShardSet& shards,
       for (const RelationId id : request.relation_ids()) {
         RowBuffer rows;
         const auto resume_key =
-            co_await reader.scan_rows(id, {}, request.timestamp(), rows, /*max_row_count=*/1);
+            co_await reader.scan_rows(id, {}, snapshot, rows, /*max_row_count=*/1);
         is_empty = !resume_key && rows.get_row_count() == 0;
         co_await time_slice.yield_if_expired();
         if (!is_empty) break;

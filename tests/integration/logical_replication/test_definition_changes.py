@@ -42,6 +42,10 @@ TRANSACTIONS = {
         "CREATE TABLE one AS SELECT 1 AS id; UPDATE one SET id = 2; DROP TABLE one",
         [("I", "one", ("1",)), ("U", "one", ("1",), ("2",))],
     ),
+    "loaded_and_deleted_row": (
+        "CREATE TABLE one AS SELECT 1 AS id; DELETE FROM one",
+        [("I", "one", ("1",)), ("D", "one", ("1",))],
+    ),
     "hidden_writes": (
         f"""UPDATE items SET amount = 11 WHERE id = 1; {HIDE}; DELETE FROM items; {PUBLISH};
             INSERT INTO items VALUES (2, 21)""",

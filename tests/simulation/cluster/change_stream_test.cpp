@@ -623,12 +623,13 @@ TEST_F(ChangeStream, SlotCreationTakesFewRoundsDespiteAClockThatIsAhead) {
   simulator_.crash_all_processes();
 }
 
-// Counts the responses to `request` without changes, until one has the error 72000.
+// Counts the complete responses to `request` without changes, until one has the error 72000.
 Task<> count_empty_batches(RpcPeer& worker, proto::ChangeBatchRequest request, int& empty_count) {
   while (true) {
     const auto result = co_await worker.call_method<proto::ChangeBatch>(request);
     if (result.error && result.error->sqlstate == SqlState::kSnapshotTooOld) co_return;
-    if (!result.error && result.response.changes().empty()) ++empty_count;
+    if (result.error || !result.response.unavailable_shard_ids().empty()) continue;
+    if (result.response.changes().empty()) ++empty_count;
   }
 }
 
