@@ -21,7 +21,7 @@ Figures in this table are from development builds on a loaded machine, or from t
 The ratios therefore include all fixes since 0.4. Those after 25df6753 were not measured. Every audit was exact.
 
 Each round began with `bench/run marketplace/main_job --buyers 200000 --seconds 15`. Rates are in thousands of transactions/s.
-[The manual](../docs/performance.md#current-figures) has the latencies of 25df6753, and the rates of PostgreSQL in its rounds.
+[The manual](../docs/performance.md) has the latencies of 25df6753, and the rates of PostgreSQL in its rounds.
 
 | Load | 24bb7f74 | Its p99, ms | PostgreSQL in its rounds | 25df6753 | Ratio of medians |
 |---|---|---|---|---|---|

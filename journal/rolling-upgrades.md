@@ -18,6 +18,19 @@ check shared the etcd client with the election, which allows one operation at a 
 The check for ungated formats is static, because building the previous release would add minutes to CI. It finds a changed
 definition, not a missing gate at a particular write. The test against a real previous binary covers that by hand.
 
+## The first version
+
+The feature was written with two cluster versions, of which the second gated stored settings and `set-replicas`. Release 0.9 is the first one that has either,
+so that gate served no release, and is deleted.
+
+| How to test with one version | Verdict |
+|---|---|
+| Keep a gate for a predecessor that never existed | Rejected: dead branches in the product |
+| Let `TESSERA_CLUSTER_VERSIONS` exceed the build's range by one version without formats | Chosen. Finalization, rollback and every refusal run on real processes |
+
+Release 0.8 has no version ranges, and would accept a connection of 0.9 and refuse only its heartbeats. So the RPC protocol version rose a last time. With the two binaries, each refused
+the other's connections, and 0.8 refused the upgraded logs and metadata.
+
 ## Unknown outcomes at a coordinator's stop
 
 A rolling restart under procedures gave 15 unknown outcomes. They were not 08007, and none had committed.

@@ -29,7 +29,8 @@ CODEC_PATTERNS = (
     "cli/backup/segment_reader.*", "coordinator/logical/lsn.h", "sql/binder/inverted_key_types.*",
     "sql/executor/index/posting_lists.*", "storage/pending_version_mask.*", "types/bit_string.*",
     "types/text_search/text_query.*", "types/text_search/text_vector.*",
-    "sql/executor/partition_routing.*", "types/postgres_hash.*",
+    "sql/executor/partition_routing.*", "types/postgres_hash.*", "cli/backup/file_envelope.*",
+    "storage/manifest_digest.*", "transaction/participant/spill/spilled_row.*",
 )
 # The headers whose enumerators are stored or sent as numbers.
 ENUM_PATTERNS = (
