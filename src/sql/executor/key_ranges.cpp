@@ -113,6 +113,7 @@ void KeyRangeSelection::select_partition_ranges(const ScanNode& scan, const KeyC
   ranges_.clear();
   for (const uint32_t number : select_partitions(scan, context_))
     ranges_.push_back({.start = encode_storage_number(number)});
+  partition_count_ = ranges_.size();
   select_ranges(scan, columns, /*is_unique=*/!columns.empty());
   if (has_range_shards()) return;
   // Whole partitions with consecutive numbers take one seek.
@@ -285,14 +286,19 @@ void KeyRangeSelection::remove_keys_before(const std::string& key, bool is_backw
 }
 
 std::vector<KeyRange> KeyRangeSelection::copy_numbered_ranges(std::string_view input) const {
+  // The values can have been too many to combine with each partition.
+  if (!has_all_key_values_ || partition_count_ == 0) return ranges_;
+  const size_t value_count = ranges_.size() / partition_count_;
   std::vector<KeyRange> ranges;
-  while (!input.empty()) {
-    const auto index = static_cast<size_t>(decode_value(input).get_integer());
-    if (index >= ranges_.size()) {
-      throw SqlError(SqlState::kProtocolViolation, "request names key range {} of {}", index,
-                     ranges_.size());
+  for (size_t partition_index = 0; partition_index < partition_count_; ++partition_index) {
+    for (std::string_view indexes = input; !indexes.empty();) {
+      const auto index = static_cast<size_t>(decode_value(indexes).get_integer());
+      if (index >= value_count) {
+        throw SqlError(SqlState::kProtocolViolation, "request names key range {} of {}", index,
+                       value_count);
+      }
+      ranges.push_back(ranges_[(partition_index * value_count) + index]);
     }
-    ranges.push_back(ranges_[index]);
   }
   return ranges;
 }

@@ -38,7 +38,8 @@ class KeyRangeSelection {
   // Removes the keys that precede `key` in a direction. One of the ranges contains `key`, and
   // has_range_shards is false.
   void remove_keys_before(const std::string& key, bool is_backward);
-  // Returns the ranges whose indexes are encoded in `input`.
+  // Returns the ranges for the key values whose indexes are encoded in `input`. The indexes are
+  // those of the ranges of a global lookup, which has no partitions.
   [[nodiscard]] std::vector<KeyRange> copy_numbered_ranges(std::string_view input) const;
 
  private:
@@ -68,6 +69,8 @@ class KeyRangeSelection {
   std::vector<KeyRange> ranges_;
   // If not empty: for each range, the only shard that can have its rows, and the range's index.
   std::vector<std::pair<ShardId, size_t>> range_shards_;
+  // With `has_all_key_values_`, `ranges_` has the same key values for each of these in turn.
+  size_t partition_count_ = 1;
   bool has_all_key_values_ = false;
 };
 

@@ -45,8 +45,10 @@ KeyValues get_changed_values(const RelationDescriptor& relation, const ForeignKe
   KeyValues values;
   if (kind == ChangeKind::kReferencingWrite) {
     if (new_row.empty() || !is_key_applicable(relation, key, new_row)) return values;
+    // A row that moves to another partition is new there.
+    const Partitioning& partitioning = relation.partitioning;
     if (!old_row.empty() && are_columns_equal(key.columns, old_row, new_row) &&
-        is_key_applicable(relation, key, old_row))
+        (!partitioning || &partitioning.route_row(old_row) == &partitioning.route_row(new_row)))
       return values;
     append_columns(key.columns, new_row, values);
     const size_t null_count = std::ranges::count_if(values, &Value::is_null);
@@ -112,12 +114,11 @@ ReferenceChange& find_or_add_change(RelationId relation_id, ChangeKind kind, uin
 }  // namespace
 
 bool is_reference_column(const RelationDescriptor& relation, uint32_t column_index) {
-  return absl::c_any_of(
-             relation.foreign_keys,
-             [&](const ForeignKey& key) {
-               return absl::c_linear_search(key.columns, column_index) ||
-                      (key.partition_oid != 0 && relation.partitioning.is_key_column(column_index));
-             }) ||
+  return absl::c_any_of(relation.foreign_keys,
+                        [&](const ForeignKey& key) {
+                          return absl::c_linear_search(key.columns, column_index) ||
+                                 relation.partitioning.is_key_column(column_index);
+                        }) ||
          absl::c_any_of(relation.referencing_keys, [&](const ReferencingKey& referencing) {
            return absl::c_linear_search(referencing.key.referenced_columns, column_index);
          });

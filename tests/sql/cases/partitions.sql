@@ -148,3 +148,13 @@ TRUNCATE scratch_1;
 SELECT * FROM scratch;
 DROP TABLE events, hashed, scratch;
 DROP TYPE region;
+
+-- A lookup through a global primary key reads its keys in each partition.
+CREATE TABLE tickets (id int PRIMARY KEY, owner int) PARTITION BY HASH (id);
+SELECT create_distributed_table('tickets', 'owner') \g /dev/null
+SELECT format('CREATE TABLE tickets_%s PARTITION OF tickets FOR VALUES WITH (MODULUS 20, REMAINDER %s)', n, n) FROM generate_series(0, 19) n \gexec
+INSERT INTO tickets SELECT n, n % 7 FROM generate_series(1, 5000) n;
+SELECT id FROM tickets WHERE id IN (3, 6, 9, 12, 7000) ORDER BY 1;
+UPDATE tickets SET owner = 0 WHERE id IN (1, 2, 3);
+SELECT count(*), sum(id) FROM tickets WHERE id = ANY (ARRAY(SELECT generate_series(1, 4000)));
+DROP TABLE tickets;
