@@ -228,8 +228,9 @@ void PeerProber::record_response(Target& target) {
                  kMaxPeakRoundTrip);
   const Duration excess = round_trip - kSlowRoundTrip - get_allowance(target);
   // The next interval starts at a slow response. A fixed schedule could keep meeting a periodic
-  // stall, such as CPU throttling, just before its end.
-  if (excess > 0ms) target.probe_time = now;
+  // stall, such as CPU throttling, just before its end. That interval is one tick, so that round
+  // trips of 60 ms exceed kMaxSlowDuration in about 2 s.
+  if (excess > 0ms) target.probe_time = now + kTickInterval - kProbeInterval;
   target.slow_duration =
       std::clamp<Duration>(target.slow_duration + std::min(excess, kMaxPeakRoundTrip), 0ms,
                            kMaxSlowDuration + kMaxPeakRoundTrip);
