@@ -3,6 +3,7 @@
 import argparse
 import os
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -66,6 +67,7 @@ RECORDER_EXIT_TIMEOUT_SECONDS = 180
 EVICTION_INTERVAL_SECONDS = 0.2
 # A fault with this suffix is undone after a random time, without waiting for its expectation.
 BRIEF_SUFFIX = ":brief"
+SQLSTATE_PATTERN = re.compile(rb'"sqlstate":"(\w+)"')
 
 
 class FaultRunner:
@@ -86,6 +88,7 @@ class FaultRunner:
         self.history_offset = 0
         self.probes: list[Transaction] = []
         self.placements: list[Statement] = []
+        self.sqlstates: set[str] = set()
         self.healed_time = 0.0
         self.expects_failback = False
         self.violations: list[Violation] = []
@@ -119,6 +122,7 @@ class FaultRunner:
                 if not line.endswith(b"\n"):
                     break
                 self.history_offset += len(line)
+                self.sqlstates.update(map(bytes.decode, SQLSTATE_PATTERN.findall(line)))
                 if b'"kind":"probe"' in line or b'"kind":"placement"' in line:
                     record = parse_record(line.decode())
                     assert isinstance(record, Transaction)
@@ -200,7 +204,10 @@ class FaultRunner:
             return False
         return is_recovered
 
-    def run_faults(self, fault_names: Iterable[str]) -> tuple[History, list[Violation]]:
+    def run_faults(
+        self, fault_names: Iterable[str], awaited_sqlstates: Iterable[str] = ()
+    ) -> tuple[History, list[Violation]]:
+        """After the faults, the load continues until it has caused each of `awaited_sqlstates`."""
         with (
             self.faults_path.open("w") as faults_file,
             self.run_recorder("faults.recorder", self.history_path, self.recorder_flags),
@@ -213,6 +220,7 @@ class FaultRunner:
                 else:
                     self.injector.wait_for_catch_up()
                     self.wait_for_failback()
+                    self.wait_for_probes(lambda: self.sqlstates.issuperset(awaited_sqlstates))
             finally:
                 self.injector.shard_mover.stop_moves()
         self.check_for_crashes()

@@ -28,7 +28,7 @@ def check_faults(
     cluster: Cluster, seed: int, fault_names: list[str], recorder_flags: Iterable[str] = ()
 ) -> FaultRunner:
     runner = FaultRunner(cluster, seed, recorder_flags)
-    history, violations = runner.run_faults(fault_names)
+    history, violations = runner.run_faults(fault_names, awaited_sqlstates=["40P01"])
     assert not violations, format_report(history, violations)
     assert len(history.faults) == len(fault_names)
     for kind in ("list_block", "list_append", "list_read", "transfer", "audit", "lookup"):

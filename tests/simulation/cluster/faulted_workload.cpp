@@ -151,6 +151,15 @@ Task<> FaultedWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size
   }
 }
 
+void add_seed_for_missing_path(std::vector<uint64_t>& seeds, uint64_t default_seed_count,
+                               std::initializer_list<const char*> required_paths,
+                               PathCounts totals) {
+  if (seeds.size() >= default_seed_count && seeds.size() < 10 * default_seed_count &&
+      std::ranges::any_of(required_paths, [&](const char* name) { return totals[name] == 0; })) {
+    seeds.push_back(seeds.back() + 1);
+  }
+}
+
 void expect_no_violations(const WorkloadFactory& create_workload, uint64_t default_seed_count,
                           const std::string& progress_path,
                           std::initializer_list<const char*> required_paths, bool always_spills) {
@@ -167,12 +176,8 @@ void expect_no_violations(const WorkloadFactory& create_workload, uint64_t defau
         << fmt::format("{}\nreplay with TESSERA_FIRST_SEED={} TESSERA_SEED_COUNT=1",
                        fmt::join(violations, "\n"), seed);
     if (testing::Test::HasFailure() && GTEST_FLAG_GET(fail_fast)) return;
-    // Any change of the timing decides anew which seeds take a rare path.
-    if (index + 1 == seeds.size() && seeds.size() >= default_seed_count &&
-        seeds.size() < 10 * default_seed_count &&
-        std::ranges::any_of(required_paths, [&](const char* name) { return totals[name] == 0; })) {
-      seeds.push_back(seed + 1);
-    }
+    if (index + 1 == seeds.size())
+      add_seed_for_missing_path(seeds, default_seed_count, required_paths, totals);
   }
   for (const auto& [name, count] : totals) fmt::print("{:>9} {}\n", count, name);
 

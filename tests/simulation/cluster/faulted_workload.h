@@ -71,4 +71,10 @@ void expect_no_violations(const WorkloadFactory& create_workload, uint64_t defau
                           std::initializer_list<const char*> required_paths,
                           bool always_spills = false);
 
+// Any change of the timing decides anew which seeds take a rare path. So this appends a seed while
+// `totals` lacks one of `required_paths`, up to 10 times `default_seed_count`.
+void add_seed_for_missing_path(std::vector<uint64_t>& seeds, uint64_t default_seed_count,
+                               std::initializer_list<const char*> required_paths,
+                               PathCounts totals);
+
 }  // namespace tessera

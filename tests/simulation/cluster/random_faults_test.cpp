@@ -10,6 +10,7 @@
 #include "common/metrics.h"
 #include "simulation/cluster/append_workload.h"
 #include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/faulted_workload.h"
 #include "simulation/cluster/move_workload.h"
 #include "simulation/cluster/recovery_check.h"
 #include "simulation/environment.h"
@@ -160,10 +161,11 @@ RunResult run_seed(uint64_t seed, RunOptions options = {}) {
 
 // The default number of seeds, or more, must take each of `expected_paths`.
 void run_seeds(bool has_moves, std::initializer_list<const char*> expected_paths) {
-  const std::vector<uint64_t> seeds = list_seeds(kDefaultSeedCount);
+  std::vector<uint64_t> seeds = list_seeds(kDefaultSeedCount);
   PathCounts totals;
   Duration max_recovery_time{};
-  for (const uint64_t seed : seeds) {
+  for (size_t index = 0; index < seeds.size(); ++index) {
+    const uint64_t seed = seeds[index];
     fmt::print(stderr, "seed {}\n", seed);
     const RunResult result = run_seed(seed, {.has_moves = has_moves});
     EXPECT_THAT(result.violations, testing::IsEmpty())
@@ -171,6 +173,8 @@ void run_seeds(bool has_moves, std::initializer_list<const char*> expected_paths
     if (testing::Test::HasFailure() && GTEST_FLAG_GET(fail_fast)) return;
     add_counts(result.path_counts, "", totals);
     max_recovery_time = std::max(max_recovery_time, result.recovery_time);
+    if (index + 1 == seeds.size())
+      add_seed_for_missing_path(seeds, kDefaultSeedCount, expected_paths, totals);
   }
   fmt::print("{} seeds, longest recovery {} ms\n", seeds.size(), max_recovery_time / 1ms);
   for (const auto& [name, count] : totals) fmt::print("{:>9} {}\n", count, name);
