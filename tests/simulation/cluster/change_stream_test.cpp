@@ -628,16 +628,8 @@ Task<> count_empty_batches(RpcPeer& worker, proto::ChangeBatchRequest request, i
   while (true) {
     const auto result = co_await worker.call_method<proto::ChangeBatch>(request);
     if (result.error && result.error->sqlstate == SqlState::kSnapshotTooOld) co_return;
-<<<<<<< HEAD
     if (result.error || !result.response.unavailable_shard_ids().empty()) continue;
     if (result.response.changes().empty()) ++empty_count;
-=======
-    // A batch names the shards that it omits, as while an idle primary renews its lease.
-    if (!result.error && result.response.unavailable_shard_ids().empty() &&
-        result.response.changes().empty()) {
-      ++empty_count;
-    }
->>>>>>> 709d1b97 (Demote a slow worker sooner, and count only complete batches as empty)
   }
 }
 
