@@ -1,8 +1,11 @@
 #include "coordinator/subscriptions/target_table.h"
 
+#include <absl/functional/function_ref.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include "sql/functions/quoting.h"
+#include "sql/parser/comments.h"
 #include "types/byte_order.h"
 #include "types/utf8.h"
 
@@ -11,7 +14,8 @@ namespace {
 
 constexpr size_t kMaxDescribedValueSize = 64;
 
-std::string encode_text_array(std::span<const RowImage* const> rows, uint32_t column_index) {
+std::string encode_text_array(std::span<const RowImage* const> rows, uint32_t column_index,
+                              absl::FunctionRef<std::string(const std::string&)> convert_text) {
   std::string bytes;
   // The dimension count, the flag for NULLs, the element type, the length and the lower bound.
   for (const size_t number :
@@ -23,9 +27,13 @@ std::string encode_text_array(std::span<const RowImage* const> rows, uint32_t co
       throw SqlError(SqlState::kProtocolViolation,
                      "the publisher has not sent the value of column {}", column_index + 1);
     }
-    append_big_endian(value.kind == SourceValue::Kind::kNull ? UINT32_MAX : value.text.size(), 4,
-                      bytes);
-    bytes += value.text;
+    if (value.kind == SourceValue::Kind::kNull) {
+      append_big_endian(UINT32_MAX, 4, bytes);
+      continue;
+    }
+    const std::string text = convert_text(value.text);
+    append_big_endian(text.size(), 4, bytes);
+    bytes += text;
   }
   return bytes;
 }
@@ -44,12 +52,16 @@ class TargetTable::StatementBuilder {
  public:
   explicit StatementBuilder(const TargetTable& target) : target_(target) {}
 
-  // Returns the expression for the value in each of `rows`.
+  // These return the expression for the value in each of `rows`: to assign it, or to compare it
+  // with a stored one.
   std::string add_column(std::span<const RowImage* const> rows, uint32_t index) {
-    parameters.push_back(encode_text_array(rows, index));
-    outputs_.push_back(fmt::format("unnest(${0}::text[])::{1} AS value{0}", parameters.size(),
-                                   target_.type_names_[index]));
-    return fmt::format("source.value{}", parameters.size());
+    return add_parameter(encode_text_array(rows, index, std::identity()), index);
+  }
+  std::string add_identity_column(std::span<const RowImage* const> rows, uint32_t index) {
+    const auto convert_text = [&](const std::string& text) {
+      return target_.convert_to_stored_text(text, index);
+    };
+    return add_parameter(encode_text_array(rows, index, convert_text), index);
   }
   // Its column "ordinal" counts from 1.
   [[nodiscard]] std::string format_source() const {
@@ -60,6 +72,13 @@ class TargetTable::StatementBuilder {
   std::vector<std::string> parameters;
 
  private:
+  std::string add_parameter(std::string array, uint32_t index) {
+    parameters.push_back(std::move(array));
+    outputs_.push_back(fmt::format("unnest(${0}::text[])::{1} AS value{0}", parameters.size(),
+                                   target_.type_names_[index]));
+    return fmt::format("source.value{}", parameters.size());
+  }
+
   const TargetTable& target_;
   std::vector<std::string> outputs_;
 };
@@ -105,14 +124,17 @@ bool TargetTable::has_replica_triggers() const {
 
 bool TargetTable::depends_on_update_order() const {
   return std::ranges::any_of(table_->indexes, &IndexDescriptor::is_unique) ||
-         !std::ranges::all_of(table_->primary_key,
-                              [&](uint32_t index) {
-                                return std::ranges::any_of(key_columns_, [&](uint32_t key) {
-                                  return column_indexes_[key] == index;
-                                });
-                              }) ||
-         std::ranges::count(table_->columns, ColumnIdentity::kAlways, &ColumnDescriptor::identity) >
-             0;
+         !std::ranges::all_of(table_->primary_key, [&](uint32_t index) {
+           return std::ranges::any_of(key_columns_,
+                                      [&](uint32_t key) { return column_indexes_[key] == index; });
+         });
+}
+
+std::string TargetTable::convert_to_stored_text(const std::string& text, uint32_t index) const {
+  const DataType type = get_column(index).type;
+  if (type.typmod == kNoTypmod) return text;
+  const FormatContext context = session_.get_context().transaction.get_format_context();
+  return format_value(parse_text_value(text, type, context), type.id, context);
 }
 
 bool TargetTable::can_replace_row(const RowImage& row) const {
@@ -131,12 +153,6 @@ std::string TargetTable::describe_identity(const RowImage& row) const {
     values.push_back(abbreviate_source_value(*row[index]));
   }
   return fmt::format("({})=({})", absl::StrJoin(names, ", "), absl::StrJoin(values, ", "));
-}
-
-void TargetTable::reject_missing_row(const RowImage* row, std::string_view action) const {
-  if (row == nullptr) return;
-  throw SqlError(SqlState::kNoDataFound, "table {} does not have the row to {}", name_, action)
-      .with_detail(fmt::format("Key {} is missing.", describe_identity(*row)));
 }
 
 Task<ApplySession::Rows> TargetTable::run_statement(std::string text, StatementBuilder& builder,
@@ -171,21 +187,43 @@ Task<> TargetTable::insert_rows(std::span<const RowImage* const> rows) {
   co_await run_statement(std::move(text), builder, "INSERT", rows);
 }
 
-Task<const RowImage*> TargetTable::try_change_rows(std::span<const RowImage* const> old_rows,
-                                                   std::span<const RowImage* const> new_rows) {
-  if (old_rows.empty()) co_return nullptr;
+Task<> TargetTable::require_rows(std::string text, StatementBuilder& builder,
+                                 std::string_view command, std::span<const RowImage* const> rows) {
+  std::vector<bool> is_found(rows.size());
+  for (const auto& row : co_await run_statement(std::move(text), builder, command, rows))
+    is_found.at(std::stoul(row.at(0)) - 1) = true;
+  const auto missing = std::ranges::find(is_found, false);
+  if (missing == is_found.end()) co_return;
+  throw SqlError(SqlState::kNoDataFound, "table {} does not have the row to {}", name_,
+                 absl::AsciiStrToLower(std::string(command)))
+      .with_detail(
+          fmt::format("Key {} is missing.", describe_identity(*rows[missing - is_found.begin()])));
+}
+
+std::string TargetTable::format_identity_condition(std::span<const RowImage* const> rows,
+                                                   StatementBuilder& builder) const {
   if (source_->identity_columns.empty())
     throw SqlError(SqlState::kObjectNotInPrerequisiteState,
                    "the publisher has sent no replica identity for table {}", name_);
-  StatementBuilder builder(*this);
-  const auto format_column = [&](uint32_t index) {
-    return "target." + quote_identifier(get_column(index).name);
-  };
+  if (key_columns_.empty()) {
+    // The source needs a column.
+    builder.add_column(rows, source_->identity_columns[0]);
+    return absl::StrJoin(make_whole_row_conditions(*rows[0]), " AND ");
+  }
   std::vector<std::string> conditions;
+  conditions.reserve(key_columns_.size());
   for (const uint32_t index : key_columns_)
-    conditions.push_back(
-        fmt::format("{} = {}", format_column(index), builder.add_column(old_rows, index)));
-  if (key_columns_.empty()) conditions = make_whole_row_conditions(*old_rows[0]);
+    conditions.push_back(fmt::format("target.{} = {}", quote_identifier(get_column(index).name),
+                                     builder.add_identity_column(rows, index)));
+  return absl::StrJoin(conditions, " AND ");
+}
+
+Task<> TargetTable::change_rows(std::span<const RowImage* const> old_rows,
+                                std::span<const RowImage* const> new_rows) {
+  if (old_rows.empty()) co_return;
+  const std::string_view command = new_rows.empty() ? "DELETE" : "UPDATE";
+  StatementBuilder builder(*this);
+  const std::string condition = format_identity_condition(old_rows, builder);
   std::vector<std::string> assignments;
   for (uint32_t index = 0; !new_rows.empty() && index < column_indexes_.size(); ++index) {
     const SourceValue* value = (*new_rows[0])[index];
@@ -193,32 +231,31 @@ Task<const RowImage*> TargetTable::try_change_rows(std::span<const RowImage* con
     if (value->kind == SourceValue::Kind::kUnchanged ||
         (is_key && *value == *(*old_rows[0])[index] && !has_replica_triggers()))
       continue;
-    // No statement can assign to such a column.
-    if (get_column(index).identity == ColumnIdentity::kAlways) {
-      conditions.push_back(
-          fmt::format("{} = {}", format_column(index), builder.add_column(new_rows, index)));
-    } else {
-      assignments.push_back(fmt::format("{} = {}", quote_identifier(get_column(index).name),
-                                        builder.add_column(new_rows, index)));
-    }
+    assignments.push_back(fmt::format("{} = {}", quote_identifier(get_column(index).name),
+                                      builder.add_column(new_rows, index)));
   }
-  // The source needs a column.
-  if (builder.parameters.empty()) builder.add_column(old_rows, source_->identity_columns[0]);
-  const std::string source =
-      fmt::format("{} WHERE {}", builder.format_source(), absl::StrJoin(conditions, " AND "));
-  std::string text =
-      new_rows.empty()
-          ? fmt::format("DELETE FROM {} AS target USING {} RETURNING source.ordinal", name_, source)
-      : assignments.empty()
-          ? fmt::format("SELECT source.ordinal FROM {} AS target, {}", name_, source)
-          : fmt::format("UPDATE {} AS target SET {} FROM {} RETURNING source.ordinal", name_,
-                        absl::StrJoin(assignments, ", "), source);
-  std::vector<bool> is_found(old_rows.size());
-  for (const auto& row : co_await run_statement(std::move(text), builder,
-                                                new_rows.empty() ? "DELETE" : "UPDATE", old_rows))
-    is_found.at(std::stoul(row.at(0)) - 1) = true;
-  const auto missing = std::ranges::find(is_found, false);
-  co_return missing == is_found.end() ? nullptr : old_rows[missing - is_found.begin()];
+  const bool has_effect = new_rows.empty() || !assignments.empty();
+  // RETURNING omits a row that a trigger skips, which is no conflict.
+  const bool needs_lookup = !has_effect || has_replica_triggers();
+  if (needs_lookup) {
+    StatementBuilder lookup(*this);
+    const std::string lookup_condition = format_identity_condition(old_rows, lookup);
+    co_await require_rows(fmt::format("SELECT source.ordinal FROM {} AS target, {} WHERE {}", name_,
+                                      lookup.format_source(), lookup_condition),
+                          lookup, command, old_rows);
+  }
+  if (!has_effect) co_return;
+  std::string text = fmt::format(
+      "{} {} WHERE {} RETURNING source.ordinal",
+      new_rows.empty() ? fmt::format("DELETE FROM {} AS target USING", name_)
+                       : fmt::format("UPDATE {} {} AS target SET {} FROM", kOverridingComment,
+                                     name_, absl::StrJoin(assignments, ", ")),
+      builder.format_source(), condition);
+  if (needs_lookup) {
+    co_await run_statement(std::move(text), builder, command, old_rows);
+  } else {
+    co_await require_rows(std::move(text), builder, command, old_rows);
+  }
 }
 
 // Not every type has an equality, and equal values can differ, as 1.0 and 1.00 do. So it compares
@@ -234,7 +271,8 @@ std::vector<std::string> TargetTable::make_whole_row_conditions(const RowImage& 
     }
     if (row[index]->kind == SourceValue::Kind::kUnchanged) continue;
     const std::string value =
-        fmt::format("{}::{}", quote_literal(row[index]->text), type_names_[index]);
+        fmt::format("{}::{}", quote_literal(convert_to_stored_text(row[index]->text, index)),
+                    type_names_[index]);
     conditions.push_back(fmt::format("{}::text = {}::text", column, value));
     if (table_->is_hash_distributed() &&
         table_->placement.distribution_column == column_indexes_[index])
@@ -246,24 +284,9 @@ std::vector<std::string> TargetTable::make_whole_row_conditions(const RowImage& 
                       name_, absl::StrJoin(conditions, " AND "))};
 }
 
-Task<> TargetTable::delete_rows(std::span<const RowImage* const> rows) {
-  reject_missing_row(co_await try_change_rows(rows, {}), "delete");
-}
-
-Task<> TargetTable::update_rows(std::span<const RowImage* const> rows) {
-  reject_missing_row(co_await try_change_rows(rows, rows), "update");
-}
-
 Task<> TargetTable::change_row(const RowImage& old_row, const RowImage* new_row) {
   const RowImage* const old_rows[] = {&old_row};
-  const std::span<const RowImage* const> new_rows(&new_row, new_row != nullptr ? 1 : 0);
-  const RowImage* missing = co_await try_change_rows(old_rows, new_rows);
-  // The update can have changed a column that is GENERATED ALWAYS AS IDENTITY.
-  if (missing != nullptr && new_row != nullptr && can_replace_row(*new_row)) {
-    missing = co_await try_change_rows(old_rows, {});
-    if (missing == nullptr) co_await insert_rows(new_rows);
-  }
-  reject_missing_row(missing, new_row != nullptr ? "update" : "delete");
+  co_await change_rows(old_rows, {&new_row, new_row != nullptr ? size_t{1} : 0});
 }
 
 }  // namespace tessera

@@ -38,8 +38,8 @@ class TargetTable {
   Task<> insert_rows(std::span<const RowImage* const> rows);
   // These two need key columns and rows with distinct keys, and throw P0002 for a missing row. The
   // rows of an update have unchanged values in the same columns.
-  Task<> delete_rows(std::span<const RowImage* const> rows);
-  Task<> update_rows(std::span<const RowImage* const> rows);
+  Task<> delete_rows(std::span<const RowImage* const> rows) { return change_rows(rows, {}); }
+  Task<> update_rows(std::span<const RowImage* const> rows) { return change_rows(rows, rows); }
   // Changes one row with the identity of `old_row`, or deletes it if `new_row` is null.
   Task<> change_row(const RowImage& old_row, const RowImage* new_row);
 
@@ -51,13 +51,19 @@ class TargetTable {
   }
   [[nodiscard]] std::string describe_identity(const RowImage& row) const;
   [[nodiscard]] std::vector<std::string> make_whole_row_conditions(const RowImage& row) const;
-  // Returns the first of `old_rows` that the table does not have, or null.
-  Task<const RowImage*> try_change_rows(std::span<const RowImage* const> old_rows,
-                                        std::span<const RowImage* const> new_rows);
+  // Applies the local column's type modifier to a value of the publisher.
+  [[nodiscard]] std::string convert_to_stored_text(const std::string& text, uint32_t index) const;
+  std::string format_identity_condition(std::span<const RowImage* const> rows,
+                                        StatementBuilder& builder) const;
+  // Deletes `old_rows` if `new_rows` is empty.
+  Task<> change_rows(std::span<const RowImage* const> old_rows,
+                     std::span<const RowImage* const> new_rows);
   Task<ApplySession::Rows> run_statement(std::string text, StatementBuilder& builder,
                                          std::string_view command,
                                          std::span<const RowImage* const> rows);
-  void reject_missing_row(const RowImage* row, std::string_view action) const;
+  // Runs a statement that returns ordinals, and throws P0002 unless it has those of all `rows`.
+  Task<> require_rows(std::string text, StatementBuilder& builder, std::string_view command,
+                      std::span<const RowImage* const> rows);
 
   ApplySession& session_;
   const SourceRelationPtr source_;

@@ -404,7 +404,8 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
     }
     is_assigned[column_index] = true;
     if (assignment.value.kind != ast::ExpressionKind::kDefault &&
-        (column.identity == ColumnIdentity::kAlways || column.is_generated)) {
+        ((column.identity == ColumnIdentity::kAlways && !assignment.overrides_system_value) ||
+         column.is_generated)) {
       throw SqlError(SqlState::kGeneratedAlways, R"(column "{}" can only be updated to DEFAULT)",
                      column.name);
     }

@@ -297,6 +297,8 @@ struct InsertStatement {
 struct Assignment {
   ColumnName column;
   Expression value;
+  // See kOverridingComment.
+  bool overrides_system_value = false;
 };
 
 struct OnConflictClause {

@@ -263,6 +263,81 @@ def test_replica_role(replication):
         [(f"replica {operation}",) for operation in ("INSERT", "UPDATE", "UPDATE", "DELETE")])
 
 
+@pytest.mark.parametrize("definition", ["PRIMARY KEY", ""])
+def test_trigger_skips_changes(replication, definition):
+    """A skipped change is no conflict and fires nothing else, but a missing row still is one."""
+    replication.create_tables(f"CREATE TABLE t (id int {definition}, version int)", t="id")
+    replication.source.run_query(
+        "ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t SELECT generate_series(1, 4), 10")
+    replication.target.run_query("""
+        ALTER TABLE t ADD is_deleted bool DEFAULT false;
+        CREATE FUNCTION filter_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF TG_OP = 'DELETE' THEN UPDATE public.t SET is_deleted = true WHERE id = OLD.id;
+            ELSIF NEW.version >= OLD.version THEN RETURN NEW; END IF;
+            RETURN NULL; END $$;
+        CREATE TRIGGER filter BEFORE UPDATE OF version OR DELETE ON t
+            FOR EACH ROW EXECUTE FUNCTION filter_change();
+        ALTER TABLE t ENABLE REPLICA TRIGGER filter""")
+    replication.subscribe()
+    replication.wait_until_ready()
+    replication.source.run_query(
+        "UPDATE t SET version = 7 * id WHERE id < 3; DELETE FROM t WHERE id = 3")
+    replication.wait_for_catch_up()
+    check_equal(fetch_rows(replication.target, "TABLE t ORDER BY id"),
+                [(1, 10, False), (2, 14, False), (3, 10, True), (4, 10, False)])
+    replication.target.run_query("DELETE FROM t WHERE id = 4")
+    replication.source.run_query("UPDATE t SET version = 20 WHERE id = 4")
+    replication.wait_for_error("P0002")
+
+
+# The publisher's type, the local type, and a value that an assignment to the latter changes.
+CONVERSIONS = [
+    ("numeric(10, 1)", "numeric(12, 2)", "1.5"), ("numeric", "numeric(5)", "2.6"),
+    ("timestamp", "timestamp(0)", "2026-01-02 03:04:05.678"), ("time", "time(1)", "01:02:03.46"),
+    ("interval", "interval day", "2 days 03:00"), ("text", "varchar(2)", "ab   "),
+    ("numeric", "cents", "0.126"), ("numeric[]", "numeric(3, 1)[]", "{1,2.25}"),
+    ("text[]", "char(3)[]", "{a}"),
+]
+
+
+@pytest.mark.parametrize("identity", ["DEFAULT", "FULL"])
+def test_old_values_get_local_type_modifiers(replication, identity):
+    source, target = replication.source, replication.target
+    target.run_query("CREATE DOMAIN cents AS numeric(8, 2)")
+    for index, (source_type, local_type, value) in enumerate(CONVERSIONS):
+        source.run_query(f"""
+            CREATE TABLE t{index} (key {source_type}, id int, count int, PRIMARY KEY (key, id));
+            ALTER TABLE t{index} REPLICA IDENTITY {identity};
+            INSERT INTO t{index} VALUES ('{value}', 1, 0), ('{value}', 2, 0)""")
+        target.run_query(f"CREATE TABLE t{index} (key {local_type}, id int, count int)")
+    replication.subscribe(options="disable_on_error")
+    replication.wait_until_ready()
+    for index in range(len(CONVERSIONS)):
+        source.run_query(f"UPDATE t{index} SET count = 1; DELETE FROM t{index} WHERE id = 2")
+    replication.wait_for_catch_up()
+    for index in range(len(CONVERSIONS)):
+        check_equal(fetch_rows(target, f"SELECT id, count FROM t{index}"), [(1, 1)])
+
+
+@pytest.mark.parametrize("key", ["id", "revision"])
+def test_update_of_identity_column(replication, key):
+    """It is an update, which keeps the unchanged TOAST value and the local column."""
+    replication.create_tables(f"""CREATE TABLE t (
+        id int, revision int GENERATED ALWAYS AS IDENTITY, body text,
+        PRIMARY KEY ({key}))""", t=key)
+    replication.source.run_query("""ALTER TABLE t ALTER body SET STORAGE EXTERNAL;
+        INSERT INTO t (id, body) VALUES (1, repeat('x', 9000))""")
+    replication.target.run_query("ALTER TABLE t ADD note text")
+    replication.subscribe()
+    replication.wait_until_ready()
+    replication.target.run_query("UPDATE t SET note = 'local'")
+    replication.source.run_query("UPDATE t SET revision = DEFAULT")
+    replication.wait_for_catch_up()
+    check_equal(fetch_rows(replication.target, "SELECT revision, length(body), note FROM t"),
+                [(2, 9000, "local")])
+    check_equal(replication.target.try_query("UPDATE t SET revision = 3").sqlstate, "428C9")
+
+
 def test_refresh_and_schema_changes(replication):
     source, target = replication.source, replication.target
     replication.create_tables("""CREATE TABLE a (id int PRIMARY KEY);
