@@ -1,4 +1,4 @@
-"""Controls the timing of backups and restores, and writes backups in the format of release 0.3."""
+"""Controls the timing of backups and restores, and writes the text backups of earlier releases."""
 
 import ctypes
 import json
@@ -11,8 +11,9 @@ from typing import Any
 
 from harness.concurrency import poll_until, wait_until
 from harness.local_cluster import LocalCluster
-from harness.programs import COMMAND_TIMEOUT_SECONDS
+from harness.programs import COMMAND_TIMEOUT_SECONDS, run_program
 
+LAST_TEXT_FORMAT_VERSION = 6
 SLOT_OWNER_QUERY = (
     "SELECT state FROM pg_stat_activity JOIN pg_replication_slots ON pid = active_pid")
 
@@ -81,7 +82,9 @@ def compute_checksum(contents: bytes) -> int:
     return int(function(contents, len(contents)))
 
 
-def write_text_backup(directory: Path, script: str, table_rows: dict[str, str]) -> None:
+def write_text_backup(
+    directory: Path, script: str, table_rows: dict[str, str], format_version: int = 2
+) -> None:
     """`script` is a schema from pg_dump. `table_rows` has the text of COPY for each COPY target."""
     directory.mkdir()
 
@@ -103,4 +106,12 @@ def write_text_backup(directory: Path, script: str, table_rows: dict[str, str]) 
     checksum = compute_checksum(
         json.dumps(contents, separators=(",", ":"), sort_keys=True).encode())
     (directory / "manifest.json").write_text(
-        json.dumps({"format_version": 2, "checksum": checksum, "contents": contents}))
+        json.dumps({"format_version": format_version, "checksum": checksum, "contents": contents}))
+
+
+def save_text_backup(cluster: LocalCluster, directory: Path, *table_names: str) -> None:
+    """Writes the schema of `cluster` and the rows of those tables in the format of release 0.8."""
+    dump = run_program("pg_dump", "--schema-only", environment=cluster.get_tool_environment())
+    table_rows = {f"public.{name}": cluster.run_script(f"COPY {name} TO STDOUT") + "\n"
+                  for name in table_names}
+    write_text_backup(directory, dump.stdout, table_rows, LAST_TEXT_FORMAT_VERSION)

@@ -1,7 +1,5 @@
 """Restores of large rows and tables."""
 
-import pytest
-
 from harness.backups import wait_for_restore_step
 from harness.promises import check_equal
 
