@@ -5,7 +5,6 @@
 #include "common/timestamp_floor.h"
 #include "coordinator/background_scheduler.h"
 #include "coordinator/backup/backup_service.h"
-#include "coordinator/backup/wall_clocks.h"
 #include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/temporary_tables.h"
@@ -30,6 +29,7 @@
 #include "coordinator/state/settings.h"
 #include "coordinator/state/stored_settings.h"
 #include "metadata/time/snapshot_window_poller.h"
+#include "metadata/time/wall_clocks.h"
 #include "pgwire/server.h"
 #include "types/time_zone.h"
 
@@ -112,7 +112,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
         loop.event_loop, view, window_poller->get_clock(index));
     loop.notification_client = &components_->notification_clients.emplace_back(loop);
     register_retention_handler(loop);
-    register_wall_clock_handler(loop);
+    register_wall_clock_handler(loop.rpc_node);
     register_catalog_handlers(loop);
     register_reload_handler(loop);
     serve_lock_announcements(loop);

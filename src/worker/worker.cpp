@@ -5,6 +5,7 @@
 
 #include "changes/change_service.h"
 #include "changes/notification_relay.h"
+#include "metadata/time/wall_clocks.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "storage/key_value_store.h"
 #include "transaction/commit_announcer.h"
@@ -98,6 +99,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     cluster_view.add_listener([&parts, index] { parts.update_leading_clock(index); });
     register_change_service(rpc_node, cluster_view, loop.participant.get_shards());
     register_notification_relay(rpc_node, cluster_view, loop.participant.get_shards());
+    register_wall_clock_handler(rpc_node);
     register_announcement_handler(rpc_node, parts.timestamp_floor,
                                   [&loop] { return loop.clock.get_leading_time(); });
     register_checksum_service(rpc_node, cluster_view, loop.participant.get_shards());

@@ -18,6 +18,7 @@
 #include "coordinator/backup/restore_steps.h"
 #include "coordinator/schema/access_control/role_cache.h"
 #include "coordinator/schema/access_control/session_access.h"
+#include "coordinator/schema/catalog/catalog_plans.h"
 #include "coordinator/schema/catalog/invalidation.h"
 
 namespace tessera::backup {
@@ -43,8 +44,9 @@ class ClusterRestore {
     for (const auto& [key, entry] : source.get_catalog().get_entries()) entries_.push_back(entry);
     if (is_standby) prepare_standby_entries();
     for (RelationDescriptor& entry : entries_) {
-      // The new cluster's shards have had no revocation.
+      // The new cluster's shards have had no revocation and no abandonment.
       entry.lock_revocation_count = 0;
+      entry.verified_id_block = 0;
       if (entry.kind != RelationKind::kTable) continue;
       if (!entry.is_hash_distributed())
         entry.placement.shard_id = mapping_.find_targets(entry.placement.shard_id).first;
@@ -71,7 +73,7 @@ class ClusterRestore {
         begin.add_databases(encode_relation_descriptor(entry));
     }
     for (const auto& [key, state] : source_.get_catalog().get_sequence_states()) {
-      if (state.id() < kFirstUserRelationId) *begin.add_counters() = state;
+      if (state.id() == kOidCounterId) *begin.add_counters() = state;
     }
     run_transaction(0,
                     [&](SqlConnection& connection) { send_backup_request(connection, request); });

@@ -7,8 +7,9 @@
 #include "coordinator/backup/restore_steps.h"
 #include "coordinator/backup/standby_state.h"
 #include "coordinator/backup/table_copy.h"
-#include "coordinator/backup/wall_clocks.h"
+#include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/logical/slot_commands.h"
+#include "metadata/time/wall_clocks.h"
 #include "transaction/peer_groups.h"
 
 namespace tessera {
@@ -50,7 +51,7 @@ Task<> search_all_shards(LoopContext& loop, proto::NonemptyShardRequest request,
 
 // Adds the samples above `timestamp`, with the coordinators' median wall time.
 Task<> add_clock_samples(LoopContext& loop, Timestamp timestamp, BackupResponse& response) {
-  const Duration offset = co_await measure_median_clock_offset(loop);
+  const Duration offset = co_await measure_median_clock_offset(loop.rpc_node, loop.cluster_view);
   for (const proto::ClockSample& sample : loop.resolved_timestamp->get_samples()) {
     if (sample.timestamp() <= timestamp) continue;
     proto::ClockSample& added = *response.add_samples();
@@ -66,6 +67,7 @@ Task<> create_backup_slot(SessionContext& session, std::string name, BackupRespo
                        .owner_id = session.process_id,
                        .abandonment_version = loop.cluster_view.get_map().abandonment_version,
                        .max_lag = session.settings.get_values().max_slot_lag};
+  co_await require_repaired_tables(session);
   // A slot without a position retains everything, and ends with its owner.
   if (slot.name.starts_with(kArchiveSlotPrefix))
     slot.confirmed_lsn = convert_position_to_lsn(co_await fetch_current_timestamp(session));
@@ -76,6 +78,7 @@ Task<> create_backup_slot(SessionContext& session, std::string name, BackupRespo
   co_await add_clock_samples(loop, point, response);
   *response.mutable_snapshot() = response.samples(0);
   describe_cluster(loop, response);
+  response.set_abandonment_version(slot.abandonment_version);
 }
 
 Task<> wait_for_changes(SessionContext& session, TimePoint deadline) {

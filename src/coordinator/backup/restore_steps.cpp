@@ -111,8 +111,11 @@ Task<std::optional<proto::RestoreState>> read_restore_state(SessionContext& sess
 Task<> begin_restore(SessionContext& session, const BackupRequest::BeginRestore& request) {
   const std::vector<DescriptorPtr> entries = co_await list_unused_entries(session);
   check_restored_databases(entries, request);
-  const std::string state = request.state().SerializeAsString();
+  proto::RestoreState new_state = request.state();
+  new_state.set_abandonment_version(session.loop.cluster_view.get_map().abandonment_version);
+  const std::string state = new_state.SerializeAsString();
   if (!co_await insert_backup_record(session, kRestoreRecordName, state)) {
+    co_await reject_abandonment_since_restore(session);
     if (co_await read_backup_record(session, kRestoreRecordName) == state) co_return;
     throw make_used_cluster_error("a restore of another backup or time has begun in it");
   }
@@ -122,7 +125,19 @@ Task<> begin_restore(SessionContext& session, const BackupRequest::BeginRestore&
 }
 
 Task<bool> begin_restore_step(SessionContext& session, std::string_view name) {
-  return insert_backup_record(session, make_step_record_name(name), "");
+  const bool is_new = co_await insert_backup_record(session, make_step_record_name(name), "");
+  co_await reject_abandonment_since_restore(session);
+  co_return is_new;
+}
+
+Task<> reject_abandonment_since_restore(SessionContext& session) {
+  const uint64_t version = session.loop.cluster_view.get_map().abandonment_version;
+  if (version == 0) co_return;
+  const std::optional<std::string> record =
+      co_await read_backup_record(session, kRestoreRecordName);
+  if (parse_backup_message<proto::RestoreState>(record.value_or("")).abandonment_version() <
+      version)
+    throw make_used_cluster_error("a worker of this one was abandoned, so it can have lost rows");
 }
 
 Task<> create_restored_table(SessionContext& session, const BackupRequest::CreateTable& request) {

@@ -16,6 +16,8 @@ Task<std::optional<proto::RestoreState>> read_restore_state(SessionContext& sess
 // Has no effect if the same restore has begun before. Throws 55000 for a used cluster.
 Task<> begin_restore(SessionContext& session, const proto::BackupRequest::BeginRestore& request);
 Task<bool> begin_restore_step(SessionContext& session, std::string_view name);
+// Throws 55000 if the recorded steps, or the position of a standby, can be past lost rows.
+Task<> reject_abandonment_since_restore(SessionContext& session);
 Task<> create_restored_table(SessionContext& session,
                              const proto::BackupRequest::CreateTable& request);
 Task<> load_restored_rows(SessionContext& session, proto::BackupRequest::LoadRows& request);

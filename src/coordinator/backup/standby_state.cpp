@@ -1,6 +1,7 @@
 #include "coordinator/backup/standby_state.h"
 
 #include "coordinator/backup/backup_records.h"
+#include "coordinator/backup/restore_steps.h"
 #include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/routines/admin_requests.h"
 
@@ -49,6 +50,7 @@ Task<bool> write_standby_state(SessionContext& session,
   const auto stored = parse_backup_message<proto::StandbyState>(record.value_or(""));
   if (stored.is_promoted() || stored.position().timestamp() != request.expected_timestamp())
     co_return false;
+  co_await reject_abandonment_since_restore(session);
   co_await update_backup_record(session, kStandbyRecordName, value);
   co_return true;
 }

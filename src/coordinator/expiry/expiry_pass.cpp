@@ -5,10 +5,15 @@
 
 #include "catalog/row_expiry.h"
 #include "common/metrics.h"
+#include "coordinator/logical/pgoutput_writer.h"
 #include "coordinator/session/sql_session.h"
+#include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
+#include "metadata/time/wall_clocks.h"
 #include "pgwire/null_client.h"
 #include "sql/functions/quoting.h"
+#include "sql/parser/parser.h"
+#include "sql/planner/planner.h"
 
 namespace tessera {
 namespace {
@@ -36,13 +41,6 @@ class ExpiryPass {
       : loop_(loop),
         table_(std::move(table)),
         table_name_(quote_identifier(table_->schema) + '.' + quote_identifier(table_->name)) {
-    const RowExpiry expiry = parse_row_expiry(*table_).value();
-    const std::string column = quote_identifier(table_->columns[expiry.column_index].name);
-    // An index can serve the first comparison. With months and days, it can hold days too early.
-    condition_ = fmt::format(
-        "{0} <= pg_catalog.now() - interval {1} AND CASE WHEN {0} <= pg_catalog.now() "
-        "THEN {0} + interval {1} <= pg_catalog.now() END",
-        column, quote_literal(expiry.age));
     std::vector<std::string> names;
     for (const uint32_t index : table_->primary_key)
       names.push_back(quote_identifier(table_->columns[index].name));
@@ -56,6 +54,7 @@ class ExpiryPass {
                                        kExpiryLockKey, static_cast<int32_t>(table_->oid)));
     if (lock_result.empty()) co_return Duration::zero();
     const TimePoint start_time = loop_.event_loop.get_time();
+    co_await prepare_condition();
     co_await begin_transaction("ACCESS SHARE");
     co_await run_query(fmt::format(
         "DECLARE expired CURSOR WITH HOLD FOR SELECT {} FROM {} WHERE {} LIMIT {}; COMMIT",
@@ -111,6 +110,23 @@ class ExpiryPass {
     if (co_await load_login() != login) throw make_changed_table_error();
   }
 
+  // A deletion cannot be undone, so no single clock decides it.
+  Task<> prepare_condition() {
+    const std::optional<uint64_t> wall_time =
+        co_await fetch_majority_wall_time(loop_.rpc_node, loop_.cluster_view);
+    if (!wall_time)
+      throw SqlError(SqlState::kSerializationFailure, "no other node has reported its wall time");
+    const std::string time =
+        format_value(Value::from_integer(convert_to_timestamptz(*wall_time)), TypeId::kTimestamptz);
+    const RowExpiry expiry = parse_row_expiry(*table_).value();
+    // An index can serve the first comparison. With months and days, it can hold days too early.
+    condition_ = fmt::format(
+        "{0} <= timestamptz {2} - interval {1} AND CASE WHEN {0} <= timestamptz {2} "
+        "THEN {0} + interval {1} <= timestamptz {2} END",
+        quote_identifier(table_->columns[expiry.column_index].name), quote_literal(expiry.age),
+        quote_literal(time));
+  }
+
   Task<std::vector<std::string>> run_query(std::string text) {
     client_.rows.clear();
     co_await session_->execute_query(text);
@@ -129,18 +145,44 @@ class ExpiryPass {
     if (!current || *current != *table_) throw make_changed_table_error();
   }
 
-  Task<> delete_rows(std::span<const std::string> keys) {
-    const std::vector<std::string> locked_keys = co_await run_query(
+  // Returns those of `keys` that no other transaction has locked. As a statement of the owner, this
+  // would need the privilege and the policies of UPDATE.
+  Task<std::vector<std::string>> lock_rows(std::span<const std::string> keys) {
+    SessionContext& context = get_session_context(*session_);
+    const SessionTransaction::StatementScope scope(context.transaction);
+    const std::string text =
         fmt::format("SELECT {0} FROM {1} WHERE ({0}) IN ({2}) AND {3} FOR UPDATE SKIP LOCKED",
-                    key_columns_, table_name_, absl::StrJoin(keys, ", "), condition_));
-    if (!locked_keys.empty()) {
-      co_await run_query(fmt::format("DELETE FROM {} WHERE ({}) IN ({}) AND {}", table_name_,
-                                     key_columns_, absl::StrJoin(locked_keys, ", "), condition_));
+                    key_columns_, table_name_, absl::StrJoin(keys, ", "), condition_);
+    std::shared_ptr<const StatementPlan> plan;
+    const auto make_plan = [&](const BindingContext& binding) {
+      plan = plan_statement(parse_statements(text).front(), binding).plan;
+    };
+    co_await run_unauthorized_binding(context, make_plan, {&table_, 1});
+    const auto execution = context.transaction.start_plan(plan, {});
+    const FormatContext format = context.transaction.get_format_context();
+    std::vector<std::string> locked_keys;
+    for (const Row& row : co_await read_all_rows(*execution)) {
+      std::vector<std::string> literals;
+      literals.reserve(row.size());
+      for (size_t index = 0; index < row.size(); ++index)
+        literals.push_back(
+            quote_literal(format_value(row[index], plan->result_columns[index].type.id, format)));
+      locked_keys.push_back(fmt::format("({})", absl::StrJoin(literals, ", ")));
+    }
+    co_return locked_keys;
+  }
+
+  Task<> delete_rows(std::span<const std::string> keys) {
+    std::vector<std::string> rows = co_await lock_rows(keys);
+    if (!rows.empty()) {
+      rows = co_await run_query(fmt::format("DELETE FROM {} WHERE ({}) IN ({}) AND {} RETURNING 1",
+                                            table_name_, key_columns_, absl::StrJoin(rows, ", "),
+                                            condition_));
     }
     co_await run_query("COMMIT");
     static auto& counter =
         get_counter("tessera_expired_rows_total", "Rows that row expiry has deleted");
-    counter.Increment(static_cast<double>(locked_keys.size()));
+    counter.Increment(static_cast<double>(rows.size()));
   }
 
   Task<std::optional<Row>> read_current_entry() {

@@ -81,6 +81,8 @@ struct RecoveryState {
   // The last result of list_lost_source_ids, and the ClusterMap::abandonment_version before it.
   std::set<RelationId> lost_source_ids;
   uint64_t listed_abandonment_version = 0;
+  // The last one for which require_repaired_tables has succeeded.
+  uint64_t repaired_abandonment_version = 0;
 };
 
 // The parsed bodies of stored routines, with the plans of their statements.

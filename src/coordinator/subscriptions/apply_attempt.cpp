@@ -9,6 +9,19 @@ SqlError make_fenced_applier_error() {
   return {SqlState::kQueryCanceled, "the subscription has changed, or has another applier"};
 }
 
+SqlError make_abandonment_error() {
+  return SqlError(SqlState::kObjectNotInPrerequisiteState,
+                  "a worker was abandoned, so the tables can lack changes that have been applied")
+      .with_hint(
+          "Compare them with the publisher's and run ALTER SUBSCRIPTION ... ENABLE, or empty them "
+          "and create the subscription again.");
+}
+
+void ApplyAttempt::throw_if_stopped() const {
+  if (stop_error) throw SqlError(*stop_error);
+  if (has_missed_abandonment()) throw make_abandonment_error();
+}
+
 void ApplyAttempt::request_stop(const SqlError& error) {
   if (!stop_error) stop_error = error;
   stop_request.notify_all();

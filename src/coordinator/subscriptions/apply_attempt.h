@@ -21,9 +21,11 @@ struct ApplyAttempt {
   }
   // Makes all of its tasks fail soon. It keeps the first `error`.
   void request_stop(const SqlError& error);
-  void throw_if_stopped() const {
-    if (stop_error) throw SqlError(*stop_error);
+  // Whether its position can be past rows that an abandonment has lost.
+  [[nodiscard]] bool has_missed_abandonment() const {
+    return state.abandonment_version() < loop.cluster_view.get_map().abandonment_version;
   }
+  void throw_if_stopped() const;
   // Runs `task`, and passes its error to request_stop.
   Task<> run_task(Task<> task);
   Task<std::unique_ptr<PublisherConnection>> connect_to_publisher(bool is_replication) const;
@@ -38,6 +40,7 @@ struct ApplyAttempt {
   std::list<Session*> sessions{};
 };
 
+SqlError make_abandonment_error();
 // The error of an applier that a command or another applier has replaced.
 SqlError make_fenced_applier_error();
 

@@ -266,6 +266,8 @@ class SubscriptionCommand {
     for (const auto& table : state_.tables()) old_tables[table.oid()] = table;
     const bool copies_data = get_flag("copy_data", true);
     state_.clear_tables();
+    if (!state_.has_table_list())
+      state_.set_abandonment_version(session_.loop.cluster_view.get_map().abandonment_version);
     state_.set_has_table_list(true);
     for (const DescriptorPtr& target : targets) {
       const auto [table, is_new] = old_tables.try_emplace(target->oid);

@@ -83,6 +83,7 @@ class SubscriptionRunner {
   }
 
   Task<> run_attempt(ApplyAttempt& attempt) {
+    attempt.throw_if_stopped();
     ApplySession session(attempt);
     co_await session.open_session(attempt.state.process_id());
     co_await copy_subscribed_tables(attempt, session);
@@ -110,6 +111,11 @@ class SubscriptionRunner {
     proto::SubscriptionState state = co_await lock_subscription_state(session, subscription_->oid);
     if (state.applier_id() != attempt.state.applier_id()) co_return;
     SqlError error = attempt.stop_error.value_or(make_fenced_applier_error());
+    if (attempt.has_missed_abandonment()) {
+      error = make_abandonment_error();
+      state.set_abandonment_version(loop_.cluster_view.get_map().abandonment_version);
+      state.set_is_enabled(false);
+    }
     convert_to_client_error(error);
     const std::string message = format_apply_error(error);
     const bool is_transient = is_transient_apply_error(error);

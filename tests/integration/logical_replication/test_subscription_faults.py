@@ -17,6 +17,7 @@ from harness.session import Session
 from integration.logical_replication.subscriptions import (
     TIMEOUT_SECONDS, Replication, fetch_rows, run_publisher,
 )
+from integration.recovery.test_operator_runbooks import abandon_workers
 
 GUIDE_PATH = Path(__file__).parents[3] / "docs/guide/migration.md"
 # `history` has no key, so a transaction that is applied twice causes no conflict.
@@ -142,6 +143,24 @@ def test_coordinator_failure_during_copy(start_cluster):
         cluster.start_nodes()
         replication.target = cluster.open_session()
         replication.check_tables(*DISTRIBUTION_COLUMNS)
+
+
+@pytest.mark.slow
+def test_abandonment_disables_subscription(start_cluster):
+    """Its position can be past lost rows, so it continues only after ENABLE."""
+    cluster = start_cluster(workers=3, coordinators=1, shards=2, threads=1)
+    with run_publisher() as publisher:
+        replication = Replication(publisher.uri, cluster.get_conninfo(), "feed")
+        replication.create_tables("CREATE TABLE t (id int PRIMARY KEY)", t="id")
+        replication.subscribe()
+        replication.wait_until_ready()
+        abandon_workers(cluster, ["worker-1"])
+        assert "abandoned" in replication.wait_for_error("55000")
+        replication.source.run_query("INSERT INTO t VALUES (1)")
+        query = "SELECT subenabled, (SELECT count(*) FROM t) FROM pg_subscription"
+        check_equal(fetch_rows(replication.target, query), [(False, 0)])
+        replication.alter_subscription("ENABLE")
+        replication.check_tables("t")
 
 
 def test_large_transaction_and_backup(start_cluster, tmp_path):

@@ -3,6 +3,7 @@
 import pytest
 
 from harness.concurrency import wait_until
+from harness.preload import build_clock_environment
 from harness.promises import check_equal
 from harness.statements import fetch_value, get_sqlstate
 
@@ -48,6 +49,38 @@ def test_expiry_is_an_ordinary_delete(database):
         check_equal(connection.execute(
             "SELECT role_name, count(*), count(DISTINCT id) FROM audit GROUP BY 1").fetchall(),
             [("cart_owner", 598, 598)])
+
+
+def test_expiry_needs_no_right_to_update(database):
+    """The owner's privilege and policies for DELETE decide, also for a table without a key."""
+    with database.open_connection() as connection:
+        connection.execute("CREATE ROLE log_owner")
+        for table, key in (("revoked", "PRIMARY KEY"), ("restricted", "")):
+            connection.execute(f"""
+                CREATE TABLE {table} (id int {key}, created timestamptz);
+                ALTER TABLE {table} OWNER TO log_owner;
+                INSERT INTO {table} VALUES (1, '2000-01-01'), (2, '2000-01-01'), (3, now())""")
+        connection.execute(f"""
+            REVOKE UPDATE ON revoked FROM log_owner;
+            ALTER TABLE restricted ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+            CREATE POLICY reads ON restricted FOR SELECT USING (true);
+            CREATE POLICY deletions ON restricted FOR DELETE USING (id <> 2);
+            ALTER TABLE revoked SET ({OPTIONS}); ALTER TABLE restricted SET ({OPTIONS})""")
+        wait_for_row_count(connection, "revoked", 1)
+        wait_for_row_count(connection, "restricted WHERE id = 1", 0)
+        check_equal(fetch_value(connection, "SELECT sum(id) FROM restricted"), 5)
+
+
+def test_one_wrong_clock_deletes_no_row(start_cluster, tmp_path):
+    """The only coordinator's wall clock is a day ahead."""
+    environment = build_clock_environment(tmp_path, "coordinator-1", 86_400_000)
+    cluster = start_cluster(environment, shards=4, workers=3, coordinators=1, threads=1)
+    connection = cluster.open_connection()
+    connection.execute(f"""
+        CREATE TABLE carts (id int PRIMARY KEY, created timestamptz) WITH ({OPTIONS});
+        INSERT INTO carts VALUES (1, now() - interval '26 hours'), (2, now() - interval '1 day')""")
+    wait_for_row_count(connection, "carts WHERE id = 1", 0)
+    check_equal(connection.execute("SELECT id FROM carts").fetchall(), [(2,)])
 
 
 def test_label_and_reset_stop_expiry(database):

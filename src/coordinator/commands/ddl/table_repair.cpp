@@ -371,6 +371,25 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
 
 }  // namespace
 
+Task<> require_repaired_tables(SessionContext& session) {
+  const uint64_t version = session.loop.cluster_view.get_map().abandonment_version;
+  if (session.loop.recovery_state.repaired_abandonment_version == version) co_return;
+  std::vector<DescriptorPtr> entries;
+  if (!co_await try_list_all_entries(session.loop, entries))
+    throw SqlError(SqlState::kSerializationFailure, "the catalog is unavailable");
+  for (const DescriptorPtr& entry : entries) {
+    if (entry->kind != RelationKind::kTable || !is_shared_relation(entry)) continue;
+    try {
+      if (!co_await needs_repair(session, *entry)) continue;
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::kLockNotAvailable) throw;
+    }
+    throw SqlError(SqlState::kSerializationFailure,
+                   R"(table "{}" has not been repaired since a worker was abandoned)", entry->name);
+  }
+  session.loop.recovery_state.repaired_abandonment_version = version;
+}
+
 Task<DescriptorPtr> discard_pending_replay(SessionContext& session, DescriptorPtr entry) {
   if (session.loop.cluster_view.get_map().abandonment_version == 0 ||
       entry->kind != RelationKind::kTable || !is_shared_relation(entry) || entry->is_partition() ||

@@ -13,6 +13,9 @@ inline constexpr RelationId kObjectRelationId = 3;
 inline constexpr RelationId kNameRelationId = 4;
 inline constexpr RelationId kDependencyRelationId = 5;
 inline constexpr RelationId kSlotRelationId = 6;
+
+// OIDs come from the sequence state with this id, which no sequence has.
+inline constexpr int64_t kOidCounterId = 1;
 // The built-in tables of shard 0.
 inline constexpr std::array kCatalogRelationIds = {
     kRecordRelationId, kObjectRelationId, kNameRelationId, kDependencyRelationId, kSlotRelationId};

@@ -18,8 +18,6 @@
 namespace tessera {
 namespace {
 
-// OIDs come from the sequence state with this id, which no sequence has.
-constexpr int64_t kOidCounterId = 1;
 // The base of this state is the last ClusterMap::abandonment_version that has raised the counter.
 constexpr int64_t kOidAbandonmentId = 2;
 // Covers the OIDs of constraints, triggers and roles, which are not the keys of entries.
