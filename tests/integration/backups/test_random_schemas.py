@@ -1,303 +1,205 @@
-"""Seeded schemas with every kind of object, after random migrations, restore exactly."""
+"""Generated schemas are the same after each kind of restore."""
 
-import itertools
-import random
+import functools
 import re
 
 import psycopg
 
-from harness.programs import run_program
+from harness.backups import run_follower, wait_for_standby
+from harness.postgres_server import run_postgres_server
+from harness.programs import run_program, run_psql, run_tessera
 from harness.promises import check_equal
 from harness.seeds import list_seeds
 
-STATEMENT_COUNT = 250
-ROLE_NAMES = ["clerk", '"Team ""A"""']
-NAME_SUFFIXES = ["", "", "", " x", "'; --", '""', "É", "\n\\q ", "$$"]
-VALUES = {
-    "int": ["1", "-7", "2147483647"],
-    "numeric(8, 2)": ["19.90", "'NaN'"],
-    "float8": ["0.1", "'-0'", "1e300"],
-    "text": ["''", r"E'a\t\\N\n\\.'", "'\"(,)'"],
-    "citext": ["'Root'", "'ROOT'"],
-    "timestamptz": ["'2026-01-02 03:04:05.6+09'", "'infinity'"],
-    "interval": ["'-1 day +2 hours'", "'1 month'"],
-    "jsonb": ["'{\"a\": [1.10, null]}'", "'null'"],
-    "text[]": ["'[0:1]={NULL,\"NULL\"}'", "'{}'"],
-}
+from .archive_support import SMALL_CLUSTER
+from .feature_generator import FeatureGenerator
+from .schema_generator import ROLE_NAMES
+
+STATEMENT_COUNT = 400
+CREATE_ROLES = "".join(f"CREATE ROLE {name};" for name in ROLE_NAMES)
+ROW_QUERY = "SELECT to_jsonb(r.*)::text FROM {} r"
+LABEL_QUERY = "SELECT objname, label FROM pg_seclabels"
 CATALOG_QUERIES = [
-    "SELECT table_name::text, table_type, command FROM tessera_tables",
-    "SELECT pubname, schemaname, tablename FROM pg_publication_tables",
+    "SELECT pubname, schemaname, tablename, attnames FROM pg_publication_tables",
+    "SELECT indrelid::regclass::text, indisunique, indisexclusion, indisvalid FROM pg_index"
+    " WHERE indrelid >= 16384",
+    "SELECT grantor, grantee, table_name, column_name, privilege_type, is_grantable"
+    " FROM information_schema.column_privileges WHERE grantee NOT IN ('PUBLIC', 'tessera')",
 ]
+PROBE_LIST_QUERY = f"""
+    SELECT format(template, oid::regclass) FROM pg_class, unnest(ARRAY[
+        '{ROW_QUERY.format("%s")}',
+        'INSERT INTO %s AS r (id) VALUES (2) RETURNING to_jsonb(r.*)::text',
+        'INSERT INTO %s AS r (id) VALUES (20) RETURNING to_jsonb(r.*)::text']) template
+    WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm')
+    UNION ALL
+    SELECT format('SELECT %s.%I(NULL::%s)::text', pronamespace::regnamespace, proname,
+        proargtypes[0]::regtype)
+    FROM pg_proc WHERE oid >= 16384 AND pronargs = 1
+        AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e')
+    ORDER BY 1"""
 
 
-class SchemaGenerator:
-    """Chooses each statement from the current catalog. The server refuses many of them."""
-
-    def __init__(self, connection, seed):
-        self.connection = connection
-        self.generator = random.Random(seed)
-        self.choose = self.generator.choice
-        self.numbers = itertools.count()
-
-    def choose_row(self, query):
-        """Raises IndexError if `query` has no rows."""
-        return self.choose(sorted(self.connection.execute(query).fetchall()))
-
-    def generate_name(self):
-        # Few distinct names let columns, aliases and overloads collide.
-        if self.generator.randrange(3) == 0:
-            return self.choose(["item", "label", "amount", '"end"'])
-        return f'"n{next(self.numbers)}{self.choose(NAME_SUFFIXES)}"'
-
-    def generate_qualified_name(self):
-        return f"{self.choose(['public', 'other'])}.{self.generate_name()}"
-
-    def choose_relation(self, kinds):
-        return self.choose_row(f"""
-            SELECT oid::regclass::text FROM pg_class
-            WHERE oid >= 16384 AND strpos('{kinds}', relkind::text) > 0""")[0]
-
-    def choose_column(self, kinds="r"):
-        """Returns the relation, the column and its type."""
-        return self.choose_row(f"""
-            SELECT oid::regclass::text, quote_ident(attname), atttypid::regtype::text
-            FROM pg_class JOIN pg_attribute ON attrelid = oid AND attnum > 0 AND NOT attisdropped
-            WHERE oid >= 16384 AND strpos('{kinds}', relkind::text) > 0""")
-
-    def choose_defined_type(self, kinds="edc"):
-        return self.choose_row(f"""
-            SELECT oid::regtype::text FROM pg_type
-            WHERE oid >= 16384 AND strpos('{kinds}', typtype::text) > 0""")[0]
-
-    def choose_type(self):
-        if self.generator.randrange(4) > 0:
-            return self.choose(list(VALUES))
-        return self.choose_defined_type() + self.choose(["", "", "[]"])
-
-    def choose_function(self, result_type):
-        """Returns the name and the signature."""
-        return self.choose_row(f"""
-            SELECT pronamespace::regnamespace::text || '.' || quote_ident(proname),
-                oid::regprocedure::text
-            FROM pg_proc WHERE oid >= 16384 AND prorettype::regtype::text LIKE '{result_type}'
-                AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e')""")
-
-    def generate_value(self, type_name):
-        """Returns NULL for a user-defined type that accepts none of the literals."""
-        for name, values in VALUES.items():
-            if self.connection.execute(
-                    "SELECT %s::regtype = %s::regtype", [name, type_name]).fetchone()[0]:
-                return f"({self.choose(values)})::{type_name}"
-        for literal in ["'low'", "'(1,\"a b\")'", "'{low}'", "'{\"(1,)\"}'", "'5'"]:
-            if self.try_statement(f"SELECT {literal}::{type_name}"):
-                return f"{literal}::{type_name}"
-        return f"NULL::{type_name}"
-
-    def generate_text(self, value, type_name):
-        """Returns an expression of the type text that depends on `value`."""
-        return self.choose([
-            lambda: f"({value})::text",
-            lambda: f"({value} = {self.generate_value(type_name)})::text",
-            lambda: f"({value} IS DISTINCT FROM {self.generate_value(type_name)})::text",
-            lambda: f"{self.choose_function('text')[0]}({value})",
-            lambda: f"{self.choose_function('text')[0]}({value})",
-        ])()
-
-    def generate_query(self):
-        relation, column, type_name = self.choose_column("rv")
-        other, other_column, _ = self.choose_column("rv")
-        text = self.generate_text(f"a.{column}", type_name)
-        return self.choose([
-            lambda: f"SELECT * FROM {relation} a",
-            lambda: f"SELECT {text} FROM {relation} a",
-            lambda: f"SELECT to_jsonb(a), {other_column} FROM {relation} a, {other} b",
-            lambda: f"SELECT * FROM {relation} a NATURAL LEFT JOIN {other} b",
-            lambda: f"SELECT {column} IS NULL, count(*) FROM {relation} GROUP BY {column}",
-            lambda: f"SELECT * FROM {relation} item ORDER BY item",
-            lambda: f"WITH w AS (TABLE {relation}) SELECT {text} FROM w a UNION SELECT 'x'",
-            lambda: f"""SELECT to_jsonb(f), {other_column}
-                        FROM {self.choose_function('%')[0]}() f, {other} b""",
-        ])()
-
-    def generate_table(self):
-        columns = ["id int" + self.choose(
-            ["", " PRIMARY KEY", " PRIMARY KEY", " GENERATED BY DEFAULT AS IDENTITY"])]
-        for _ in range(self.generator.randrange(1, 4)):
-            columns.append(f"{self.generate_name()} {self.choose_type()}")
-        return f"CREATE TABLE {self.generate_qualified_name()} ({', '.join(columns)})"
-
-    def generate_type(self):
-        name, base_type = self.generate_qualified_name(), self.choose_type()
-        return self.choose([
-            lambda: f"CREATE TYPE {name} AS ENUM ('low', 'it''s')",
-            lambda: f"CREATE TYPE {name} AS (amount int, {self.generate_name()} {base_type})",
-            lambda: f"CREATE DOMAIN {name} AS {base_type} DEFAULT {self.generate_value(base_type)}",
-            lambda: f"""CREATE DOMAIN {name} AS {base_type}
-                        CHECK ({self.generate_text('VALUE', base_type)} <> 'x')""",
-            lambda: f"CREATE SEQUENCE {name} AS int START 5 INCREMENT 3",
-        ])()
-
-    def generate_routine(self):
-        name, type_name = self.generate_qualified_name(), self.choose_type()
-        header = f"CREATE OR REPLACE FUNCTION {name}(value {type_name}) RETURNS text"
-        return self.choose([
-            lambda: f"{header} IMMUTABLE LANGUAGE sql AS 'SELECT ''f{next(self.numbers)}'''",
-            lambda: f"{header} IMMUTABLE RETURN {self.generate_text('value', type_name)}",
-            lambda: f"""{header} BEGIN ATOMIC
-                        SELECT min(q::text) FROM ({self.generate_query()}) q; END""",
-            lambda: f"""CREATE FUNCTION {name}()
-                        RETURNS SETOF {(table := self.choose_relation('r'))}
-                        LANGUAGE sql SET search_path = public AS $body$TABLE {table}$body$""",
-            lambda: f"""CREATE FUNCTION {name}() RETURNS trigger LANGUAGE plpgsql
-                        AS 'BEGIN NEW.id := NEW.id + 1000; RETURN NEW; END'""",
-            lambda: f"CREATE AGGREGATE {name}(int) (sfunc = int4pl, stype = int, initcond = 7)",
-        ])()
-
-    def generate_table_change(self):
-        table, column, type_name = self.choose_column()
-        text = self.generate_text(column, type_name)
-        alter = f"ALTER TABLE {table}"
-        return self.choose([
-            lambda: f"{alter} ADD {self.generate_name()} text DEFAULT 'added'",
-            lambda: f"{alter} ADD {self.generate_name()} text GENERATED ALWAYS AS ({text}) STORED",
-            lambda: f"""{alter} ADD {self.generate_name()} bigint
-                        DEFAULT nextval($name${self.choose_relation('S')}$name$)""",
-            lambda: f"{alter} ALTER {column} SET DEFAULT {self.generate_value(type_name)}",
-            lambda: f"{alter} ALTER {column} SET (escrow = true)",
-            lambda: f"{alter} ALTER {column} TYPE text",
-            lambda: f"{alter} DROP {column}",
-            lambda: f"{alter} RENAME {column} TO {self.generate_name()}",
-            lambda: f"{alter} ADD CHECK ({text} <> 'true') {self.choose(['', 'NOT VALID'])}",
-            lambda: f"{alter} ADD UNIQUE (id, {column}) {self.choose(['', 'DEFERRABLE'])}",
-            lambda: f"""{alter} ADD FOREIGN KEY (id) REFERENCES {self.choose_relation('r')}
-                        {self.choose(['ON DELETE CASCADE', 'NOT VALID'])}""",
-            lambda: f"{alter} REPLICA IDENTITY FULL",
-            lambda: f"CREATE INDEX ON {table} (({text})) WHERE {text} <> 'x'",
-            lambda: f"SELECT create_distributed_table($name${table}$name$, 'id')",
-            lambda: f"CREATE PUBLICATION {self.generate_name()} FOR TABLE {table}",
-            lambda: f"""CREATE TRIGGER {self.generate_name()} BEFORE INSERT ON {table} FOR EACH ROW
-                        WHEN ({self.generate_text(f'NEW.{column}', type_name)} <> 'x')
-                        EXECUTE FUNCTION {self.choose_function('trigger')[0]}()""",
-        ])()
-
-    def generate_object_change(self):
-        kind, name = self.choose([
-            lambda: ("TABLE", self.choose_relation("r")),
-            lambda: ("VIEW", self.choose_relation("v")),
-            lambda: ("SEQUENCE", self.choose_relation("S")),
-            lambda: ("TYPE", self.choose_defined_type()),
-            lambda: ("FUNCTION", self.choose_function("%")[1]),
-        ])()
-        granted_object = f"{'TABLE' if kind == 'VIEW' else kind} {name}"
-        return self.choose([
-            f"ALTER {kind} {name} RENAME TO {self.generate_name()}",
-            f"ALTER {kind} {name} SET SCHEMA other",
-            f"ALTER {kind} {name} OWNER TO {self.choose(ROLE_NAMES)}",
-            f"COMMENT ON {kind} {name} IS 'it''s; a\n\\. comment'",
-            f"GRANT ALL ON {granted_object} TO {self.choose(ROLE_NAMES)} WITH GRANT OPTION",
-            f"SET LOCAL ROLE clerk; GRANT ALL ON {granted_object} TO {ROLE_NAMES[1]}",
-            f"REVOKE ALL ON {granted_object} FROM PUBLIC",
-        ])
-
-    def generate_type_change(self):
-        return self.choose([
-            lambda: f"ALTER TYPE {self.choose_defined_type('e')} ADD VALUE 'x' BEFORE 'low'",
-            lambda: f"ALTER TYPE {self.choose_defined_type('e')} RENAME VALUE 'low' TO 'a,b'",
-            lambda: f"ALTER TYPE {self.choose_defined_type('c')} ADD ATTRIBUTE label text",
-            lambda: f"ALTER DOMAIN {self.choose_defined_type('d')} DROP DEFAULT",
-            lambda: f"""ALTER DOMAIN {self.choose_defined_type('d')}
-                        ADD CHECK (VALUE::text <> '1') NOT VALID""",
-        ])()
-
-    def generate_view(self):
-        columns = self.choose(["", "", f"({self.generate_name()})"])
-        return (f"CREATE OR REPLACE VIEW {self.generate_qualified_name()} {columns} "
-                f"AS {self.generate_query()}")
-
-    def generate_insertion(self):
-        table, column, type_name = self.choose_column()
-        return (f"INSERT INTO {table} (id, {column}) "
-                f"VALUES ({self.generator.randrange(9)}, {self.generate_value(type_name)})")
-
-    def try_statement(self, statement):
-        try:
-            self.connection.execute(statement)
-        except psycopg.Error as error:
-            assert not error.sqlstate.startswith("XX"), (statement, error)
-            return False
-        return True
-
-    def create_schema(self):
-        self.connection.execute("CREATE EXTENSION citext; CREATE SCHEMA other")
-        self.connection.execute("GRANT ALL ON SCHEMA public, other TO PUBLIC")
-        generators = [
-            self.generate_table, self.generate_type, self.generate_type_change,
-            *[self.generate_routine, self.generate_view, self.generate_object_change] * 2,
-            *[self.generate_table_change, self.generate_insertion] * 4,
-        ]
-        for _ in range(STATEMENT_COUNT):
-            try:
-                statement = self.choose(generators)()
-            except IndexError:
-                continue
-            if self.try_statement(statement):
-                print(f"{statement};")
-
-
-def run_probe(connection, statement):
+def run_probe(connection, role_name, statement):
     """Returns the sorted rows or the SQLSTATE, and undoes the writes."""
     try:
         with connection.transaction(force_rollback=True):
+            connection.execute(f"SET LOCAL ROLE {role_name}")
             return sorted(connection.execute(statement).fetchall(), key=str)
     except psycopg.Error as error:
+        assert error.sqlstate and not error.sqlstate.startswith("XX"), (statement, error)
         return error.sqlstate
 
 
+def list_probes(connection):
+    statements = CATALOG_QUERIES + [row[0] for row in connection.execute(PROBE_LIST_QUERY)]
+    return [(role, statement) for statement in statements for role in ("tessera", ROLE_NAMES[0])]
+
+
+def run_probes(connection, probes):
+    """Returns the results of reads, calls and insertions."""
+    # A restored sequence continues after the reserved values.
+    connection.execute("SELECT setval(oid, 1000) FROM pg_class WHERE relkind = 'S'")
+    return {probe: run_probe(connection, *probe) for probe in probes}
+
+
+def dump_database(environment, database_name, *flags):
+    return run_program("pg_dump", *flags, database_name, environment=environment).stdout
+
+
 def describe_database(cluster, database_name):
-    """Returns the dumped definitions, and the results of reads, calls and insertions."""
-    environment = cluster.get_tool_environment() | {"PGDATABASE": database_name}
-    dump = run_program("pg_dump", "--schema-only", environment=environment).stdout
-    # An index key that casts a column to its own type is restored as that column.
-    dump = re.sub(r'btree \(\((\w+|"(?:[^"]|"")*")\)\)', r"btree (\1)", dump)
-    # A view's or body's text can name the same columns and types differently after a restore.
-    markers = ["restrict ", "pg_dump:", "VIEW", "BEGIN ATOMIC", "    RETURN "]
-    definitions = [
-        entry for entry in dump.split("\n\n")
-        if not any(marker in entry for marker in markers) or entry.lstrip().startswith("COMMENT")
-    ]
-    connection = cluster.open_connection(dbname=database_name)
-    probes = CATALOG_QUERIES + [row[0] for row in connection.execute("""
-        SELECT format(template, oid::regclass) FROM pg_class, unnest(ARRAY[
-            'SELECT to_jsonb(r.*)::text FROM %s r',
-            'INSERT INTO %s AS r (id) VALUES (20) RETURNING to_jsonb(r.*)::text']) template
-        WHERE oid >= 16384 AND relkind IN ('r', 'v')
-        UNION ALL
-        SELECT format('SELECT %s.%I(NULL::%s)::text', pronamespace::regnamespace, proname,
-            proargtypes[0]::regtype)
-        FROM pg_proc WHERE oid >= 16384 AND pronargs = 1 ORDER BY 1""")]
-    results = {probe: run_probe(connection, probe) for probe in probes}
-    connection.close()
+    """Returns the dumped definitions, and the results of the probes."""
+    dump = dump_database(cluster.get_tool_environment(), database_name, "--schema-only")
+    definitions = [entry for entry in dump.split("\n\n") if "restrict " not in entry]
+    with cluster.open_connection(dbname=database_name) as connection:
+        results = run_probes(connection, list_probes(connection))
     return dict.fromkeys(definitions, "defined") | results
+
+
+def list_differences(label, expected, actual):
+    return [(*label, key, expected.get(key), actual.get(key))
+            for key in expected | actual if expected.get(key) != actual.get(key)]
+
+
+def list_table_differences(cluster, directory, database_name):
+    """Restores each table under another name, and compares the rows."""
+    environment = cluster.get_tool_environment() | {"PGDATABASE": database_name}
+    differences = []
+    with cluster.open_connection(dbname=database_name) as connection:
+        for index, (name,) in enumerate(connection.execute("""
+                SELECT oid::regclass::text FROM pg_class
+                WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm') AND relispopulated
+                ORDER BY 1""").fetchall()):
+            copy_name = f"public.copy_{index}"
+            result = run_tessera("restore", directory, "--table", name, "--as", copy_name,
+                                 env=environment, check=False)
+            expected, actual = (run_probe(connection, "tessera", ROW_QUERY.format(table_name))
+                                for table_name in (name, copy_name))
+            if expected != actual:
+                differences.append((database_name, name, expected, actual, result.stderr))
+    return differences
 
 
 def test_generated_schemas_restore_exactly(start_cluster, tmp_path):
     """BAK-2: definitions, privileges, rows and the results of views and calls are the same."""
-    source, target = (start_cluster(workers=3, shards=4, threads=1) for _ in range(2))
+    source, standby = (start_cluster(**SMALL_CLUSTER, shards=4) for _ in range(2))
     database_names = {seed: f"seed_{seed}" for seed in list_seeds()}
-    for role_name in ROLE_NAMES:
-        source.run_script(f"CREATE ROLE {role_name}")
-    for seed, name in database_names.items():
-        print(f"-- {name}")
-        source.run_script(f"CREATE DATABASE {name}")
-        with source.open_connection(dbname=name) as connection:
-            SchemaGenerator(connection, seed).create_schema()
-    source.run_tool("backup", tmp_path / "backup")
-    restore = target.run_tool("restore", tmp_path / "backup", check=False)
-    differences = [restore.stdout] if restore.returncode != 0 else []
-    for name in database_names.values():
-        expected, actual = describe_database(source, name), describe_database(target, name)
-        differences += [
-            (name, key, expected.get(key), actual.get(key))
-            for key in expected | actual if expected.get(key) != actual.get(key)]
+    source.run_script(CREATE_ROLES)
+    source.run_tool("archive", "start", tmp_path / "archive")
+    with run_follower(standby, tmp_path / "archive"):
+        for seed, name in database_names.items():
+            print(f"-- {name}")
+            source.run_script(f"CREATE DATABASE {name}")
+            with source.open_connection(dbname=name) as connection:
+                FeatureGenerator(connection, seed).create_schema(STATEMENT_COUNT)
+        source.run_tool("backup", tmp_path / "backup")
+        wait_for_standby(source, standby)
+        source.run_tool("archive", "stop")
+        standby.run_tool("restore", "--promote", tmp_path / "archive")
+
+    expected = {name: describe_database(source, name) for name in database_names.values()}
+    differences = []
+    for kind, shard_count in (("standby", 4), ("backup", 3), ("archive", 5)):
+        target = standby
+        if kind != "standby":
+            target = start_cluster(**SMALL_CLUSTER, shards=shard_count)
+            target.run_tool("restore", tmp_path / kind)
+        for name in expected:
+            differences += list_differences(
+                (kind, name), expected[name], describe_database(target, name))
+            if kind == "archive":
+                differences += list_table_differences(target, tmp_path / kind, name)
+        target.run_tool("check")
+        target.kill_nodes()
+    print(*differences, sep="\n")
+    check_equal(differences, [])
+
+
+class DumpServer:
+    def __init__(self, name, environment, open_connection):
+        self.name = name
+        self.environment = environment | {"PGUSER": "tessera"}
+        self.open_connection = open_connection
+
+    def create_database(self, name, script=""):
+        """Returns the errors of `script`."""
+        run_psql(f"CREATE DATABASE {name} TEMPLATE template0 LOCALE 'C.UTF-8'", self.environment)
+        output = run_psql(script, self.environment | {"PGDATABASE": name}, check=False)
+        return re.findall(r"ERROR: .*", output)
+
+    def describe_database(self, name, probes):
+        with self.open_connection(dbname=name) as connection:
+            return run_probes(connection, probes)
+
+
+def list_dump_differences(tessera, postgres, seed):
+    """Compares what both servers agree on, and what PostgreSQL's own round trip keeps."""
+    name = f"seed_{seed}"
+    print(f"-- {name}")
+    for server in (tessera, postgres):
+        server.create_database(name)
+    with tessera.open_connection(dbname=name) as connection, postgres.open_connection(
+            dbname=name) as postgres_connection:
+        FeatureGenerator(connection, seed, postgres_connection).create_schema(STATEMENT_COUNT)
+        probes = list_probes(connection)
+        labels = run_probe(connection, "tessera", LABEL_QUERY)
+    errors = {}
+    for source in (tessera, postgres):
+        for target in (tessera, postgres):
+            copy_name = f"{name}_{source.name}_to_{target.name}"
+            flags = ["--no-security-labels"] if target is postgres else []
+            errors[target, copy_name] = target.create_database(
+                copy_name, dump_database(source.environment, name, *flags))
+    reference_name = f"{name}_postgres_to_postgres"
+    # For example, a row violates a domain's NOT VALID check.
+    if errors.pop((postgres, reference_name)):
+        print(f"-- PostgreSQL cannot load its own dump of {name}")
+        return []
+
+    expected = tessera.describe_database(name, probes)
+    references = [postgres.describe_database(other, probes) for other in (name, reference_name)]
+    differences = []
+    for (target, copy_name), messages in errors.items():
+        actual = target.describe_database(copy_name, probes)
+        differences += [(copy_name, message) for message in messages[:1]] or [
+            (copy_name, probe, expected[probe], actual[probe]) for probe in probes
+            if references[0][probe] == references[1][probe] == expected[probe] != actual[probe]]
+    with tessera.open_connection(dbname=f"{name}_tessera_to_tessera") as connection:
+        if (restored_labels := run_probe(connection, "tessera", LABEL_QUERY)) != labels:
+            differences.append((name, labels, restored_labels))
+    return differences
+
+
+def test_generated_schemas_survive_dumps(start_cluster):
+    """BAK-6: the output of pg_dump means the same in both servers, whichever has written it."""
+    cluster = start_cluster(**SMALL_CLUSTER, shards=4)
+    cluster.run_script(CREATE_ROLES)
+    with run_postgres_server() as server:
+        run_psql(f"CREATE USER tessera SUPERUSER; {CREATE_ROLES}", server.get_environment())
+        tessera = DumpServer("tessera", cluster.get_tool_environment(), cluster.open_connection)
+        postgres = DumpServer("postgres", server.get_environment(),
+                              functools.partial(server.open_connection, user="tessera"))
+        differences = [difference for seed in list_seeds()
+                       for difference in list_dump_differences(tessera, postgres, seed)]
     print(*differences, sep="\n")
     check_equal(differences, [])
