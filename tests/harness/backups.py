@@ -11,7 +11,7 @@ from typing import Any
 
 from harness.concurrency import poll_until, wait_until
 from harness.local_cluster import LocalCluster
-from harness.programs import COMMAND_TIMEOUT_SECONDS, run_program
+from harness.programs import COMMAND_TIMEOUT_SECONDS
 
 LAST_TEXT_FORMAT_VERSION = 6
 SLOT_OWNER_QUERY = (
@@ -111,7 +111,8 @@ def write_text_backup(
 
 def save_text_backup(cluster: LocalCluster, directory: Path, *table_names: str) -> None:
     """Writes the schema of `cluster` and the rows of those tables in the format of release 0.8."""
-    dump = run_program("pg_dump", "--schema-only", environment=cluster.get_tool_environment())
+    script = subprocess.check_output(
+        ["pg_dump", "--schema-only"], env=cluster.get_tool_environment(), text=True)
     table_rows = {f"public.{name}": cluster.run_script(f"COPY {name} TO STDOUT") + "\n"
                   for name in table_names}
-    write_text_backup(directory, dump.stdout, table_rows, LAST_TEXT_FORMAT_VERSION)
+    write_text_backup(directory, script, table_rows, LAST_TEXT_FORMAT_VERSION)

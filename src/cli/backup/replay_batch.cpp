@@ -21,9 +21,8 @@ using EntryKey = std::pair<uint32_t, uint32_t>;
 // The batch must be repeated, because StandbyTables::invalid_index_ids has grown.
 struct IndexInvalidation : std::exception {};
 
-bool has_stored_function(std::string_view text) {
-  return std::ranges::count(list_placeholders(text), Placeholder::Kind::kFunction,
-                            &Placeholder::kind) > 0;
+bool uses_stored_object(std::string_view text) {
+  return std::ranges::any_of(list_placeholders(text), &Placeholder::has_oid);
 }
 
 // Throws IndexInvalidation if the rows of `table` have caused `error`, and one of the indexes at
@@ -39,13 +38,13 @@ void invalidate_indexes(const RelationDescriptor& table, const std::vector<uint3
   if (standby.invalid_index_ids.size() > old_count) throw IndexInvalidation();
 }
 
-// The source can have computed the entries of these indexes with an earlier function body.
-std::vector<uint32_t> list_function_indexes(const RelationDescriptor& table) {
+// The source can have computed the entries of these indexes with an earlier function or domain.
+std::vector<uint32_t> list_redefinable_indexes(const RelationDescriptor& table) {
   std::vector<uint32_t> positions;
   for (uint32_t position = 0; position < table.indexes.size(); ++position) {
     const IndexDescriptor& index = table.indexes[position];
-    if (has_stored_function(index.predicate) ||
-        std::ranges::any_of(index.keys, has_stored_function, &IndexKey::expression))
+    if (uses_stored_object(index.predicate) ||
+        std::ranges::any_of(index.keys, uses_stored_object, &IndexKey::expression))
       positions.push_back(position);
   }
   return positions;
@@ -97,7 +96,7 @@ class ChangeSender {
       send_backup_request(connection_, request);
     } catch (const QueryError& error) {
       if (batch.table != nullptr)
-        invalidate_indexes(*batch.table, list_function_indexes(*batch.table), error, standby_);
+        invalidate_indexes(*batch.table, list_redefinable_indexes(*batch.table), error, standby_);
       throw;
     }
   }
@@ -223,7 +222,13 @@ class BatchReplay {
         changed_entries_[decode_entry_key(row_key)] = std::nullopt;
         continue;
       }
-      remove_unfinished_indexes(changed_entries_[decode_entry_key(row_key)].emplace(source_entry));
+      const EntryKey key = decode_entry_key(row_key);
+      // The standby's entries are as outdated, until the source's rebuild replaces the relation.
+      for (const IndexDescriptor& index : source_entry.indexes) {
+        if (index.has_outdated_entries && has_stored_relation(key, index.id))
+          standby_.invalid_index_ids.insert(index.id);
+      }
+      remove_unfinished_indexes(changed_entries_[key].emplace(source_entry));
     }
   }
 

@@ -47,6 +47,7 @@ class ClusterRestore {
       // The new cluster's shards have had no revocation and no abandonment.
       entry.lock_revocation_count = 0;
       entry.verified_id_block = 0;
+      for (IndexDescriptor& index : entry.indexes) index.has_outdated_entries = false;
       if (entry.kind != RelationKind::kTable) continue;
       if (!entry.is_hash_distributed())
         entry.placement.shard_id = mapping_.find_targets(entry.placement.shard_id).first;

@@ -189,8 +189,7 @@ Task<> build_restored_index(SessionContext& session, const BackupRequest::BuildI
   co_await change_table_storage(session, *table,
                                 {index.id, /*old_version=*/0, get_index_storage(index).version});
   // No query reads the others.
-  if (index.state == IndexState::kValid && !index.has_outdated_entries)
-    co_await build_index(session, table, position);
+  if (index.state == IndexState::kValid) co_await build_index(session, table, position);
 }
 
 Task<> clear_unused_catalog(SessionContext& session) {

@@ -111,7 +111,9 @@ Task<> copy_restored_indexes(SessionContext& session, const RelationDescriptor& 
     used_names.push_back(table.primary_key_name);
   }
   for (IndexDescriptor index : source.indexes) {
-    if (index.state != IndexState::kValid || !source.is_covered(index.partition_oid)) continue;
+    if (index.state != IndexState::kValid || index.has_outdated_entries ||
+        !source.is_covered(index.partition_oid))
+      continue;
     bool is_copied = co_await adopt_index_text(session, source, index.predicate, table);
     std::vector<std::string> key_names;
     for (const IndexKey& key : index.keys) {

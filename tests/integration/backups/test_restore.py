@@ -188,26 +188,31 @@ def test_restore_survives_failovers_of_the_catalog(create_cluster, tmp_path):
 
 
 def test_restore_invalidates_indexes_that_cannot_be_built(create_cluster, tmp_path):
-    """BAK-2: a function that was replaced after its indexes were built loses no row."""
+    """BAK-2: a domain or function that has changed after its indexes were built loses no row.
+
+    The source cannot rebuild `dividing`, which therefore stays outdated there.
+    """
     define_function = "CREATE OR REPLACE FUNCTION f(int) RETURNS int IMMUTABLE LANGUAGE sql AS"
     _, target, result = restore_script(create_cluster, tmp_path, f"""
-        CREATE EXTENSION btree_gist;
+        CREATE EXTENSION btree_gist; CREATE DOMAIN code AS int;
         {define_function} 'SELECT -$1';
         CREATE TABLE items (id int PRIMARY KEY, size int, span int4range,
-            CONSTRAINT disjoint EXCLUDE USING gist (f(id) WITH =, span WITH &&));
+            CONSTRAINT disjoint EXCLUDE USING gist ((id::code + 1) WITH =, span WITH &&));
         SELECT create_distributed_table('items', 'id');
         INSERT INTO items SELECT id, id, '[0,1)' FROM generate_series(1, 100) id;
-        CREATE UNIQUE INDEX duplicated ON items (f(id));
+        CREATE UNIQUE INDEX checked ON items ((id::code + 1));
         CREATE INDEX dividing ON items ((1 / f(id)));
         CREATE INDEX intact ON items (size);
-        {define_function} 'SELECT 0';
+        BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT; {define_function} 'SELECT 0'; COMMIT;
+        ALTER DOMAIN code ADD CONSTRAINT small CHECK (VALUE <= 90) NOT VALID;
         """)
     failures = [line for line in result.stderr.splitlines() if line.startswith("FAILED")]
     assert result.returncode == 1 and len(failures) == 3, result.stderr
     query = """SELECT count(*), (SELECT string_agg(indexrelid::regclass::text, ',' ORDER BY
         indexrelid) FROM pg_index WHERE NOT indisvalid) FROM items WHERE f(id) <= 0"""
-    assert target.run_script(query) == "100|disjoint,duplicated,dividing"
+    assert target.run_script(query) == "100|disjoint,checked,dividing"
     target.run_script(f"""
+        ALTER DOMAIN code DROP CONSTRAINT small;
         DELETE FROM items WHERE id > 90; UPDATE items SET size = 0;
         {define_function} 'SELECT -$1'; REINDEX TABLE items""")
     assert target.run_script(query) == "90|"

@@ -95,15 +95,21 @@ def test_standby_invalidates_the_index_of_a_replaced_function(clusters, tmp_path
     define_key = ("CREATE OR REPLACE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE sql"
                   " AS 'SELECT {}';")
     invalid_indexes_query = "SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid"
-    create_index = "CREATE UNIQUE INDEX by_key ON items (get_key(code))"
+    invalid_indexes_query += " ORDER BY 1"
+    create_index = ("CREATE INDEX by_key ON items ((5000 / get_key(code))); CREATE DOMAIN number"
+                    " AS int; CREATE UNIQUE INDEX by_number ON items ((code::number + 1))")
     source.run_script(define_key.format("$1") + create_index)
     with run_follower(standby, tmp_path):
         wait_for_standby(source, standby)
         for script, expected_indexes in [
-            # The new function gives both rows the key 0.
-            ("BEGIN; INSERT INTO items (owner, code) VALUES (1, -1), (1, -2);"
-             + define_key.format("greatest($1, 0)") + "COMMIT", "by_key"),
-            ("DELETE FROM items WHERE code < 0; REINDEX INDEX by_key", ""),
+            # The source cannot rebuild the index, whose entries are therefore outdated.
+            ("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT;"
+             + define_key.format("$1 - 7") + "COMMIT", "by_key"),
+            (define_key.format("$1"), ""),
+            # The new check refuses the row, and invalidates each index with a stored object.
+            ("BEGIN; INSERT INTO items (owner, code) VALUES (1, -1);"
+             "ALTER DOMAIN number ADD CHECK (VALUE > 0) NOT VALID; COMMIT", "by_key\nby_number"),
+            ("REINDEX INDEX by_key; DROP INDEX by_number", ""),
         ]:
             source.run_script(script)
             wait_for_standby(source, standby)
