@@ -39,14 +39,19 @@ class FeatureGenerator(SchemaGenerator):
     def generate_partition_change(self):
         parent, bounds = self.choose_parent()
         name = self.generate_qualified_name()
-        ancestor, partition = self.choose_row("""
-            SELECT inhparent::regclass::text, inhrelid::regclass::text
+        ancestor, partition, old_bounds = self.choose_row("""
+            SELECT inhparent::regclass::text, oid::regclass::text, pg_get_expr(relpartbound, oid)
             FROM pg_inherits JOIN pg_class ON oid = inhrelid WHERE relkind IN ('r', 'p')""")
+        detachment = f"ALTER TABLE {ancestor} DETACH PARTITION {partition}"
         return self.choose([
-            lambda: f"ALTER TABLE {ancestor} DETACH PARTITION {partition}",
+            lambda: detachment,
+            lambda: f"""{detachment}; {self.generate_write()};
+                        ALTER TABLE {ancestor} ATTACH PARTITION {partition} {old_bounds}""",
+            lambda: f"""CREATE TABLE {name} (LIKE {ancestor} INCLUDING ALL EXCLUDING IDENTITY);
+                        INSERT INTO {name} (id) SELECT id FROM {partition}; DROP TABLE {partition};
+                        ALTER TABLE {ancestor} ATTACH PARTITION {name} {old_bounds}""",
             lambda: f"ALTER TABLE {parent} ATTACH PARTITION {self.choose_relation('rp')} {bounds}",
             lambda: f"""CREATE TABLE {name} (LIKE {parent} INCLUDING ALL EXCLUDING IDENTITY);
-                        INSERT INTO {name} (id) VALUES ({self.generator.randrange(9)});
                         ALTER TABLE {parent} ATTACH PARTITION {name} {bounds}""",
             lambda: f"TRUNCATE {partition}",
             lambda: f"DROP TABLE {partition}",
@@ -164,7 +169,7 @@ class FeatureGenerator(SchemaGenerator):
 
     def list_generators(self):
         return super().list_generators() + [
-            self.generate_partitioned_table, self.generate_partition_change,
+            self.generate_partitioned_table, *[self.generate_partition_change] * 2,
             self.generate_materialized_view, self.generate_collation_change,
             self.generate_merging_routine, self.generate_publication, self.generate_expiry,
             *[self.generate_partition, self.generate_access_change, self.generate_index,

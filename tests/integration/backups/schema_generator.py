@@ -64,7 +64,8 @@ class SchemaGenerator:
     def choose_defined_type(self, kinds="edc"):
         return self.choose_row(f"""
             SELECT oid::regtype::text FROM pg_type
-            WHERE oid >= 16384 AND strpos('{kinds}', typtype::text) > 0""")[0]
+            WHERE oid >= 16384 AND strpos('{kinds}', typtype::text) > 0
+                AND typnamespace::regnamespace::text IN ('public', 'other')""")[0]
 
     def choose_type(self):
         if self.generator.randrange(4) > 0:
