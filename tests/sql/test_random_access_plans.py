@@ -22,11 +22,16 @@ DROP TABLE IF EXISTS buyers, purchases, goods;
 CREATE TABLE buyers (id int PRIMARY KEY, region int, name varchar(10));
 CREATE TABLE goods (id bigint PRIMARY KEY, price numeric);
 CREATE TABLE purchases (id bigint PRIMARY KEY, buyer_id int, good_id int, day int, code text,
-                        amount int);
+                        amount int) {layout};
 CREATE INDEX ON purchases (buyer_id);
 CREATE INDEX ON purchases (day);
-CREATE UNIQUE INDEX ON purchases (code);
 """
+PLAIN_LAYOUT = "; CREATE UNIQUE INDEX ON purchases (code)"
+PARTITIONED_LAYOUT = """PARTITION BY RANGE (id);
+CREATE TABLE purchases_2 PARTITION OF purchases FOR VALUES FROM (40) TO (900);
+CREATE TABLE purchases_1 PARTITION OF purchases FOR VALUES FROM (5) TO (40);
+CREATE TABLE purchases_3 PARTITION OF purchases DEFAULT;
+CREATE INDEX ON purchases (code)"""
 ROWS = """
 INSERT INTO buyers SELECT n, nullif(n % 7, 0), 'b' || n % 90 FROM generate_series(1, 200) AS n;
 INSERT INTO goods SELECT n, n % 9 / 2.0 FROM generate_series(1, 40) AS n;
@@ -293,10 +298,12 @@ def cursors(
     """Yields a cursor of PostgreSQL and one of the cluster, whose tables have the same rows."""
     oracle = open_cursor(dsn=postgres.uri, options="-c jit=off")
     cursor = open_cursor(**shared_cluster.get_connection_parameters())
+    distribution, _, layout = request.param.partition("-")
+    schema = SCHEMA.format(layout=PARTITIONED_LAYOUT if layout else PLAIN_LAYOUT)
     with closing(oracle.connection), closing(cursor.connection):
-        oracle.execute(f"{SCHEMA} {ROWS} ANALYZE buyers, purchases, goods")
-        cursor.execute(SCHEMA)
-        for table, column in DISTRIBUTIONS[request.param].items():
+        oracle.execute(f"{schema} {ROWS} ANALYZE buyers, purchases, goods")
+        cursor.execute(schema)
+        for table, column in DISTRIBUTIONS[distribution].items():
             if column is None:
                 cursor.execute("SELECT create_reference_table(%s)", [table])
             else:
@@ -308,6 +315,9 @@ def cursors(
             server.execute("DROP TABLE buyers, purchases, goods")
 
 
+@pytest.mark.parametrize(
+    "cursors", [*DISTRIBUTIONS, "by_id-partitioned", "by_buyer-partitioned"], indirect=True
+)
 def test_random_statements_equal_postgres(cursors: tuple[Cursor, Cursor]) -> None:
     mismatches = []
     for seed in SEEDS:

@@ -23,15 +23,21 @@ CONTROL_STATEMENTS = [
     "COMMIT", "COMMIT", "SAVEPOINT s", "ROLLBACK TO s", "SET CONSTRAINTS ALL DEFERRED",
     "SET CONSTRAINTS ALL IMMEDIATE",
 ]
+ADD_PARTITIONS = """ PARTITION BY LIST (id);
+    CREATE TABLE {0}_1 PARTITION OF {0} FOR VALUES IN (1, 2, 6);
+    CREATE TABLE {0}_2 PARTITION OF {0} DEFAULT"""
 READ_TABLES = " UNION ALL ".join(f"SELECT '{table}', * FROM {table}" for table in TABLES)
 READ_TABLES += " ORDER BY 1, 2"
 
 
 def draw_schema(generator: random.Random, delete_rules: list[str]) -> list[str]:
     statements = [f"DROP TABLE IF EXISTS {', '.join(TABLES)}"]
+    key_columns = {table: generator.choice([["id"], *[["id", "code"]] * 3]) for table in TABLES}
     for table in TABLES:
+        layout = "; ALTER TABLE {0} ADD UNIQUE (code)"
         statements += [
-            f"CREATE TABLE {table} (id int PRIMARY KEY, code int UNIQUE, x int DEFAULT 1, y int)",
+            f"CREATE TABLE {table} (id int PRIMARY KEY, code int, x int DEFAULT 1, y int)"
+            + (layout if "code" in key_columns[table] else ADD_PARTITIONS).format(table),
             f"INSERT INTO {table} SELECT n, n, 1 + n % 3, 1 + n % 4 FROM generate_series(1, 5) n",
         ]
     for table in TABLES:
@@ -39,9 +45,10 @@ def draw_schema(generator: random.Random, delete_rules: list[str]) -> list[str]:
             if generator.random() < 0.4:
                 continue
             timing = generator.choice(["", "DEFERRABLE", "INITIALLY DEFERRED"])
+            referenced_table = generator.choice(TABLES)
             statements.append(
                 f"ALTER TABLE {table} ADD FOREIGN KEY ({column}) REFERENCES"
-                f" {generator.choice(TABLES)} ({generator.choice(['id', 'code'])})"
+                f" {referenced_table} ({generator.choice(key_columns[referenced_table])})"
                 f" ON DELETE {generator.choice(delete_rules)}"
                 f" ON UPDATE {generator.choice(CHECKS + ACTIONS)} {timing}"
             )

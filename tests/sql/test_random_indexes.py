@@ -26,6 +26,11 @@ VALUES_BY_KEY = {
     "code": [str(number) for number in range(0, ID_LIMIT, 17)],
 }
 COLUMNS = ["a", "b", "c", "d"]
+ADD_PARTITIONS = """ PARTITION BY RANGE (id);
+    CREATE TABLE indexed_2 PARTITION OF indexed FOR VALUES FROM (200) TO (400);
+    CREATE TABLE indexed_1 PARTITION OF indexed FOR VALUES FROM (50) TO (200);
+    CREATE TABLE indexed_3 PARTITION OF indexed DEFAULT;
+    CREATE INDEX ON indexed (code)"""
 
 
 class StatementGenerator(random.Random):
@@ -55,14 +60,15 @@ class StatementGenerator(random.Random):
         values += map(self.draw_value, COLUMNS)
         return f"({', '.join(map(str, values))})"
 
-    def list_setup_statements(self, is_distributed: bool) -> list[str]:
+    def list_setup_statements(self, is_distributed: bool, is_partitioned: bool) -> list[str]:
         self.key_lists = [self.sample(list(VALUES_BY_KEY), self.randint(1, 3)) for _ in range(4)]
         self.predicate = self.choice(["d", "a > 1", "c IS NOT NULL", "a IN (1, 2)"])
         id_constraint = self.choice(["PRIMARY KEY", "UNIQUE"])
         statements = [
             "DROP TABLE IF EXISTS indexed",
-            f"CREATE TABLE indexed (id int {id_constraint}, code int UNIQUE, a int, b numeric,"
-            " c text, d bool)",
+            f"CREATE TABLE indexed (id int {id_constraint}, code int, a int, b numeric,"
+            " c text, d bool)"
+            + (ADD_PARTITIONS if is_partitioned else "; ALTER TABLE indexed ADD UNIQUE (code)"),
         ]
         later_statements = [
             f"INSERT INTO indexed VALUES {', '.join(self.draw_row() for _ in range(ID_LIMIT))}"
@@ -72,7 +78,8 @@ class StatementGenerator(random.Random):
         ]
         for keys in self.key_lists:
             later_statements.append(
-                f"CREATE INDEX {self.choice(['', 'CONCURRENTLY'])} ON indexed"
+                f"CREATE INDEX {self.choice(['', 'CONCURRENTLY' * (not is_partitioned)])}"
+                " ON indexed"
                 f" ({', '.join(key + self.draw_direction() for key in keys)})"
                 f"{self.choice(['', ' WITH (global = true)'])}"
                 f"{self.choice(['', '', f' WHERE {self.predicate}'])}"
@@ -126,7 +133,8 @@ def test_results_equal_postgres(
     shared_cluster: LocalCluster, postgres: PostgresServer, seed: int
 ) -> None:
     generator = StatementGenerator(seed)
-    setup_statements = generator.list_setup_statements(is_distributed=seed % 3 > 0)
+    setup_statements = generator.list_setup_statements(
+        is_distributed=seed % 3 > 0, is_partitioned=seed % 5 in (0, 3))
     with shared_cluster.open_connection() as connection, postgres.open_connection() as oracle:
         for statement in setup_statements:
             connection.execute(statement)
