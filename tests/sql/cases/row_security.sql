@@ -65,6 +65,13 @@ SELECT * FROM refunds JOIN orders ON order_id = note::int ORDER BY 1 FOR UPDATE;
 SELECT orders.id, refunds.id FROM orders LEFT JOIN refunds ON order_id = orders.id WHERE reject_secret(note) ORDER BY 1 LIMIT 3 FOR UPDATE OF orders;
 SELECT a.id, b.id FROM orders a, orders b WHERE a.note::int = b.note::int + 2 ORDER BY 1 FOR KEY SHARE;
 SELECT orders.id FROM refunds LEFT JOIN orders ON order_id = orders.id FOR UPDATE OF orders;
+SELECT min(id), max(id) FROM orders WHERE reject_secret(note);
+SELECT DISTINCT id FROM orders WHERE reject_secret(note) ORDER BY id LIMIT 2;
+SELECT id, count(*) FROM orders WHERE reject_secret(note) GROUP BY id ORDER BY id LIMIT 2;
+SELECT id, lag(note::int) OVER (ORDER BY id) FROM orders WHERE reject_secret(note) ORDER BY id LIMIT 3;
+SELECT id, reject_secret(note) FROM orders ORDER BY id LIMIT 2 FOR UPDATE NOWAIT;
+SELECT id FROM orders WHERE id = 3 AND note::int > current_setting('shop.tenant')::int;
+SELECT number FROM orders, generate_series(1, note::int) number WHERE id <= 2 AND number <= current_setting('shop.tenant')::int;
 COPY orders (tenant) TO STDOUT;
 CREATE TABLE copied AS SELECT * FROM orders;
 SELECT count(*) FROM copied;
@@ -99,19 +106,31 @@ SET ROLE policy_owner;
 CREATE POLICY own ON orders USING (tenant = current_setting('shop.tenant')::int);
 SET ROLE policy_tenant;
 SELECT trim(regexp_split_to_table(trim(:'statements', E'\n'), E'\n')) \gexec
+\set FETCH_COUNT 2
+SELECT query FROM regexp_split_to_table(:'statements', E'\n') query WHERE query LIKE 'SELECT %' \gexec
+\unset FETCH_COUNT
 \copy orders FROM '/dev/null'
 SET ROLE policy_owner;
 ALTER POLICY own ON orders USING (tenant IN (SELECT tenant FROM members WHERE member = current_user));
 SET ROLE policy_tenant;
 SELECT trim(regexp_split_to_table(trim(:'statements', E'\n'), E'\n')) \gexec
+\set FETCH_COUNT 2
+SELECT query FROM regexp_split_to_table(:'statements', E'\n') query WHERE query LIKE 'SELECT %' \gexec
+\unset FETCH_COUNT
 SET ROLE policy_owner;
 ALTER POLICY own ON orders USING (EXISTS (SELECT FROM members WHERE member = current_user AND members.tenant = orders.tenant));
 SET ROLE policy_tenant;
 SELECT trim(regexp_split_to_table(trim(:'statements', E'\n'), E'\n')) \gexec
+\set FETCH_COUNT 2
+SELECT query FROM regexp_split_to_table(:'statements', E'\n') query WHERE query LIKE 'SELECT %' \gexec
+\unset FETCH_COUNT
 SET ROLE policy_owner;
 ALTER POLICY own ON orders USING (is_member(tenant));
 SET ROLE policy_tenant;
 SELECT trim(regexp_split_to_table(trim(:'statements', E'\n'), E'\n')) \gexec
+\set FETCH_COUNT 2
+SELECT query FROM regexp_split_to_table(:'statements', E'\n') query WHERE query LIKE 'SELECT %' \gexec
+\unset FETCH_COUNT
 
 -- Errors and statistics reveal no values.
 DO $$DECLARE detail text; BEGIN
