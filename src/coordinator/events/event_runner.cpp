@@ -93,6 +93,8 @@ class EventRunner {
   }
 
   Task<> enforce_all_keys() {
+    // An action can remove a duplicate.
+    record_cascaded_tables(events_.reference_changes);
     if (!events_.deferrable_keys.empty())
       co_await verify_unique_keys(std::exchange(events_.deferrable_keys, {}));
     if (!events_.reference_changes.empty())
@@ -119,12 +121,16 @@ class EventRunner {
     co_await triggers.run_row_triggers();
   }
 
-  Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) {
-    if (changes.empty()) co_return;
+  void record_cascaded_tables(std::span<const ReferenceChange> changes) {
     for (const ReferenceChange& change : changes) {
       if (!is_key_check(change) && pass_ == nullptr)
         cascaded_table_oids_.insert(change.relation->referencing_keys[change.key_index].table_oid);
     }
+  }
+
+  Task<> enforce_foreign_keys(std::vector<ReferenceChange> changes) {
+    if (changes.empty()) co_return;
+    record_cascaded_tables(changes);
     ForeignKeyEnforcer enforcer(session_, &replaced_values_);
     co_await run_hiding_row_values(
         session_, enforcer.enforce_changes(std::move(changes), events_.can_be_outdated));
@@ -147,7 +153,7 @@ class EventRunner {
   DeferredPass* const pass_;
   // The keys that have run, or that `row_keys_` has, are removed.
   StatementEvents events_;
-  // The tables on which a referential action of these events has run.
+  // The tables on which a referential action of these events runs.
   std::set<uint32_t> cascaded_table_oids_;
   UniqueKeyVerifier own_verifier_;
   UniqueKeyVerifier& verifier_;

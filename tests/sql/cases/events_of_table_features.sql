@@ -116,6 +116,15 @@ MERGE INTO parents USING added ON parents.id = added.id
 SELECT take_calls();
 SELECT * FROM children ORDER BY id;
 
+-- A cascade removes a duplicate before the check of an unread WITH query's deferrable key.
+CREATE TABLE teams (id int PRIMARY KEY);
+CREATE TABLE players (team_id int REFERENCES teams ON DELETE CASCADE, number int UNIQUE DEFERRABLE);
+INSERT INTO teams VALUES (1), (2), (3);
+INSERT INTO players VALUES (1, 7);
+WITH added AS (INSERT INTO players VALUES (2, 7)) DELETE FROM teams WHERE id = 1;
+WITH added AS (INSERT INTO players VALUES (2, 7)) DELETE FROM teams WHERE id = 3;
+SELECT * FROM players;
+
 -- A refresh runs as the view's owner, so it cannot leave a trigger for the commit.
 CREATE CONSTRAINT TRIGGER deferred_row AFTER INSERT ON requests INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION log_call();
 CREATE FUNCTION add_request() RETURNS int LANGUAGE sql AS 'INSERT INTO requests VALUES (9) RETURNING id';
