@@ -2,10 +2,18 @@
 
 from .schema_generator import ROLE_NAMES, SchemaGenerator
 
-COLLATIONS = ['"C"', '"de-x-icu"', '"und-x-icu"', '"default"']
+BYTE_COLLATIONS = ['"C"', '"default"']
+LINGUISTIC_COLLATIONS = ['"de-x-icu"', '"und-x-icu"']
 
 
 class FeatureGenerator(SchemaGenerator):
+    def __init__(self, connection, seed, postgres_connection=None):
+        super().__init__(connection, seed, postgres_connection)
+        self.collations = BYTE_COLLATIONS
+        # Ordering records by a linguistic collation gives 0A000.
+        if seed % 2 == 1:
+            self.collations, self.row_order = BYTE_COLLATIONS + LINGUISTIC_COLLATIONS, "item::text"
+
     def generate_condition(self, column, type_name):
         return self.choose([
             lambda: f"id % 3 <> {self.generator.randrange(3)}",
@@ -102,7 +110,7 @@ class FeatureGenerator(SchemaGenerator):
             f"{index} USING gin ({column} jsonb_path_ops)",
             f"{index} USING gin (({text}) gin_trgm_ops) {predicate}",
             f"{index} USING gin (to_tsvector('english', {text}), (ARRAY[id]))",
-            f"{index} (({text}) COLLATE {self.choose(COLLATIONS)})",
+            f"{index} (({text}) COLLATE {self.choose(self.collations)})",
             f"CREATE UNIQUE INDEX ON {table} (id, {column}) {predicate}",
             f"ALTER TABLE {table} ADD EXCLUDE (id WITH =, {column} WITH =) {predicate}",
             f"""ALTER TABLE {table} ADD EXCLUDE USING gist (({text}) WITH =,
@@ -111,7 +119,7 @@ class FeatureGenerator(SchemaGenerator):
 
     def generate_collation_change(self):
         table, column, _ = self.choose_column()
-        type_name = f"text COLLATE {self.choose(COLLATIONS)}"
+        type_name = f"text COLLATE {self.choose(self.collations)}"
         return self.choose([
             f"ALTER TABLE {table} ADD {self.generate_name()} {type_name} DEFAULT 'Ä'",
             f"ALTER TABLE {table} ALTER {column} TYPE {type_name}",

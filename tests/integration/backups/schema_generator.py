@@ -29,6 +29,8 @@ class SchemaGenerator:
     With `postgres_connection`, a statement takes effect on both servers or on neither.
     """
 
+    row_order = "item"
+
     def __init__(self, connection, seed, postgres_connection=None):
         self.connection = connection
         self.postgres_connection = postgres_connection
@@ -111,7 +113,7 @@ class SchemaGenerator:
             lambda: f"SELECT to_jsonb(a), {other_column} FROM {relation} a, {other} b",
             lambda: f"SELECT * FROM {relation} a NATURAL LEFT JOIN {other} b",
             lambda: f"SELECT {column} IS NULL, count(*) FROM {relation} GROUP BY {column}",
-            lambda: f"SELECT * FROM {relation} item ORDER BY item",
+            lambda: f"SELECT * FROM {relation} item ORDER BY {self.row_order}",
             lambda: f"WITH w AS (TABLE {relation}) SELECT {text} FROM w a UNION SELECT 'x'",
             lambda: f"""SELECT to_jsonb(f), {other_column}
                         FROM {self.choose_function('%')[0]}() f, {other} b""",

@@ -378,3 +378,31 @@ def test_postgres_dumps_citext_keywords_with_case(postgres_environment, query):
     dump = run_program("pg_dump", "--clean", environment=postgres_environment)
     run_psql(dump.stdout, postgres_environment)
     assert run_psql(script, postgres_environment) == "f"
+
+
+def test_dumped_exclusion_compares_citext(database, postgres_environment):
+    """BAK-6: the constraint names the extension's operator, which is outside the search path."""
+    database.run_script("CREATE EXTENSION citext; CREATE TABLE t (c citext, EXCLUDE (c WITH =))")
+    dump = run_program("pg_dump", environment=database.get_tool_environment()).stdout
+    for environment in (postgres_environment, database.create_database().get_tool_environment()):
+        run_psql(dump, environment)
+        output = run_psql("INSERT INTO t VALUES ('a'), ('A')", environment, check=False)
+        assert "violates exclusion constraint" in output
+
+
+def test_dump_of_postgres_repeats_check_of_partition(database, postgres_environment):
+    """BAK-6: a partition has validated its parent's NOT VALID check, so the dump has it twice."""
+    run_psql("""
+        SET ROLE tessera;
+        CREATE TABLE t (id int) PARTITION BY LIST (id);
+        ALTER TABLE t ADD CONSTRAINT positive CHECK (id > 0) NOT VALID;
+        CREATE TABLE part (LIKE t INCLUDING CONSTRAINTS);
+        ALTER TABLE t ATTACH PARTITION part DEFAULT""", postgres_environment)
+    database.run_script(run_program("pg_dump", environment=postgres_environment).stdout)
+    script = r"""\set VERBOSITY sqlstate
+        INSERT INTO part VALUES (0);
+        ALTER TABLE t DROP CONSTRAINT positive; INSERT INTO part VALUES (0) RETURNING id;
+        ALTER TABLE part ADD CONSTRAINT small CHECK (id < 9);
+        ALTER TABLE t ADD CONSTRAINT small CHECK (id < 8)"""
+    check_equal(database.run_script(script, check=False),
+                run_psql(script, postgres_environment, check=False))

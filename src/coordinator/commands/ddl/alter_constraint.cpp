@@ -14,6 +14,23 @@
 #include "sql/plan/stored_text.h"
 
 namespace tessera {
+namespace {
+
+// Removes and returns the checks of descendants that have the name of one in `constraints`, which
+// replaces them.
+std::vector<CheckConstraint> take_partition_checks(RelationDescriptor& table,
+                                                   const ast::TableConstraints& constraints) {
+  const auto is_replaced = [&](const CheckConstraint& check) {
+    return !table.is_covered(check.partition_oid) &&
+           std::ranges::count(constraints.checks, check.name, &ast::CheckConstraint::name) > 0;
+  };
+  std::vector<CheckConstraint> checks;
+  std::ranges::copy_if(table.check_constraints, std::back_inserter(checks), is_replaced);
+  std::erase_if(table.check_constraints, is_replaced);
+  return checks;
+}
+
+}  // namespace
 
 SqlError make_undefined_constraint_error(const RelationDescriptor& table, std::string_view name) {
   return {SqlState::kUndefinedObject, R"(constraint "{}" of relation "{}" does not exist)", name,
@@ -77,6 +94,7 @@ Task<> TableAlteration::add_constraints(const ast::TableConstraints& constraints
     other_constraints.primary_key.reset();
     co_return co_await add_constraints(other_constraints);
   }
+  const std::vector<CheckConstraint> merged_checks = take_partition_checks(table_, constraints);
   const std::vector<CheckConstraint> old_checks = table_.check_constraints;
   co_await run_unauthorized_binding(session_, [&](const BindingContext& context) {
     bind_constraints(constraints, context, table_);
@@ -84,6 +102,14 @@ Task<> TableAlteration::add_constraints(const ast::TableConstraints& constraints
   for (const CheckConstraint& check : table_.check_constraints) {
     if (check.is_validated && std::ranges::count(old_checks, check) == 0)
       add_check_test(check, /*is_enforced=*/false);
+  }
+  for (const CheckConstraint& merged : merged_checks) {
+    if (std::ranges::find(table_.check_constraints, merged.name, &CheckConstraint::name)
+            ->expression != merged.expression) {
+      throw SqlError(SqlState::kDuplicateObject,
+                     R"(constraint "{}" of a partition of "{}" has another condition)", merged.name,
+                     table_.name);
+    }
   }
   if (constraints.primary_key) {
     co_await name_primary_key(session_, constraints, table_, stored_->primary_key_name);

@@ -168,10 +168,15 @@ std::string format_exclusion(const CatalogReader& catalog, const RelationObject&
   const IndexDescriptor& index = *relation.index;
   std::vector<std::string> keys;
   keys.reserve(index.keys.size());
+  const std::vector<ColumnDescriptor> attributes = list_index_attributes(catalog, relation);
+  const std::string citext_qualifier = catalog.format_extension_qualifier("citext");
   for (const IndexKey& key : index.keys) {
+    std::string symbol = key.tests_overlap ? "&&" : "=";
+    if (attributes[keys.size()].type.id == TypeId::kCitext && !citext_qualifier.empty())
+      symbol = fmt::format("OPERATOR({}=)", citext_qualifier);
     keys.push_back(fmt::format("{}{} WITH {}",
                                format_index_column(catalog, relation, keys.size() + 1, is_pretty),
-                               format_key_options(catalog, key), key.tests_overlap ? "&&" : "="));
+                               format_key_options(catalog, key), symbol));
   }
   std::string text = fmt::format("EXCLUDE USING {} ({}){}", get_access_method_name(index),
                                  fmt::join(keys, ", "), format_included_columns(relation));
