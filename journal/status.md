@@ -14,7 +14,6 @@
 | [Restarts during a partition](bugs/restarts-in-partition-invert-feed.md) invert a feed | Continuing from the recovered clock failed | Storing the leading clock |
 | [A cursor's settings](bugs/cursor-keeps-time-zone.md) below a sort or in a join key | One for each failed | |
 | [The calls of a `FOR UPDATE` query follow the lock](bugs/call-follows-row-lock.md) | One corrected most cases, but repeated the writes of existing programs | |
-| [An array of a domain beside one of its base type](bugs/printed-branches-lose-domain.md) takes another overload, and so can [an unquoted body of 0.5](bugs/view-of-0-5-calls-both-overloads.md) | None | |
 | The collation of a set-returning SQL function's column | Refusing it would break ordinary statements | The body's collations at binding time |
 | An old snapshot's `tableoid` in a default partition | The same | The partitions of the snapshot |
 
@@ -54,8 +53,7 @@ The repair after an abandonment had lost data in each of the eight independent r
 
 - With links of 100 ms, 12 clients of one row wait up to 20 s, as in 0.6. After a partition, two moves took 30 s once with 0.6, and in none of 13 later runs.
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
-- An upsert keeps a stale generated value after its function was replaced, and `EXISTS` omits the calls of a window function's argument. PostgreSQL does neither.
-- After a change from `name` to `citext`, `~`, `LIKE` and `NULLIF` in a check select other rows than in PostgreSQL.
+- `EXISTS` omits the calls of a window function's argument. PostgreSQL does not.
 - With `tessera.clock_snapshots`, a clock's step just before a partition may invert a feed.
 - Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
 - Streams with many DDL transactions seem slower than in 0.4.

@@ -13,5 +13,4 @@ A type change also gave 0A000 for a `CASE` of rows.
 
 **Tests:** `test_printed_branches_keep_domain`.
 
-**Open, not attempted:** The binder gives an array of a domain beside one of its base type the base type, where PostgreSQL keeps the domain (`test_mixed_branches_lose_domain`). In a check whose column
-changes from the domain to the base type, the former casts had hidden that, so this case is a regression. The old bug was worse. A fix changes the overloads of stored views, and needs a migration.
+**Related:** The removed casts had hidden that [an array of a domain lost its type](mixed-arrays-lose-domain.md).

@@ -17,6 +17,10 @@ TypeId intern_row_type(const RelationDescriptor& entry) {
   CompositeDefinition definition{make_type_identity(entry)};
   for (const ColumnDescriptor& column : entry.columns)
     definition.attributes.push_back({column.is_dropped ? "" : column.name, column.type});
+  for (uint32_t oid = entry.oid; oid != entry.get_root_oid();) {
+    oid = entry.partitioning.get_partition(oid).parent_oid;
+    definition.ancestor_oids.push_back(oid + kRowTypeOidOffset);
+  }
   return intern_composite_type(std::move(definition));
 }
 

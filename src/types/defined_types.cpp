@@ -189,6 +189,7 @@ constexpr int64_t kRecordTag = 0;
 constexpr int64_t kDomainTag = -1;
 constexpr int64_t kCompositeTag = -2;
 constexpr int64_t kRelationRowTag = -3;
+constexpr int64_t kPartitionRowTag = -4;
 
 void encode_identity(const TypeIdentity& identity, std::string& output) {
   encode_integer(identity.oid, output);
@@ -264,8 +265,8 @@ class TypeDecoder {
     if (tag == kRecordTag || tag == kRelationRowTag)
       return intern_record_type(read_fields(), tag == kRelationRowTag);
     if (tag == kDomainTag) return intern_domain_type(read_domain());
-    if (tag == kCompositeTag)
-      return intern_composite_type({read_identity(read_oid()), read_fields()});
+    if (tag == kCompositeTag || tag == kPartitionRowTag)
+      return intern_composite_type(read_composite(tag == kPartitionRowTag));
     EnumDefinition definition{read_identity(static_cast<uint32_t>(tag))};
     while (!input_.empty()) definition.labels.push_back({read_string(), read_integer()});
     return intern_enum_type(std::move(definition));
@@ -277,6 +278,14 @@ class TypeDecoder {
   std::string read_string() { return std::string(decode_value(input_).get_string()); }
   TypeIdentity read_identity(uint32_t oid) {
     return {read_string(), read_string(), oid, read_oid()};
+  }
+
+  CompositeDefinition read_composite(bool has_ancestors) {
+    CompositeDefinition definition{read_identity(read_oid())};
+    for (int64_t count = has_ancestors ? read_integer() : 0; count > 0; --count)
+      definition.ancestor_oids.push_back(read_oid());
+    definition.attributes = read_fields();
+    return definition;
   }
 
   DataType read_type() {
@@ -363,8 +372,11 @@ bool replaces_row_type(TypeId id) {
 }
 
 [[gnu::noinline]] TypeId intern_composite_type(CompositeDefinition definition) {
-  NestedTypeEncoder encoder(kCompositeTag);
+  const std::vector<uint32_t>& ancestor_oids = definition.ancestor_oids;
+  NestedTypeEncoder encoder(ancestor_oids.empty() ? kCompositeTag : kPartitionRowTag);
   encode_identity(definition, encoder.encoding);
+  if (!ancestor_oids.empty()) encode_integer(std::ssize(ancestor_oids), encoder.encoding);
+  for (const uint32_t oid : ancestor_oids) encode_integer(oid, encoder.encoding);
   encoder.append_fields(definition.attributes);
   // Queries can use the row types of any number of temporary tables.
   RecordTypeReferences* owner = definition.oid >= kRowTypeOidOffset ? scope_references : nullptr;
@@ -449,6 +461,12 @@ TypeId find_element_domain(DataType array_type) {
   TypeId domain = array_type.domain;
   while (is_domain_type(domain)) domain = get_domain_definition(domain).base_type.domain;
   return domain == TypeId::kNone ? domain : get_element_type(domain);
+}
+
+DataType remove_outer_domain(DataType type) {
+  const TypeId element_domain = find_element_domain(type);
+  type.domain = element_domain == TypeId::kNone ? element_domain : get_array_type(element_domain);
+  return type;
 }
 
 DataType resolve_domain(TypeId declared_type, int32_t typmod) {

@@ -70,6 +70,8 @@ struct CompositeDefinition : TypeIdentity {
   // An attribute has the same index in all versions. A dropped one has an empty name, and is not a
   // field of the values.
   std::vector<RecordField> attributes{};
+  // For the row type of a partition: the OIDs of its ancestors' row types, to which it converts.
+  std::vector<uint32_t> ancestor_oids{};
 };
 
 // These throw 54000 if the definition is too large or too deeply nested, or if the process has too
@@ -99,6 +101,8 @@ bool replaces_row_type(TypeId id);
 TypeId find_named_type(DataType type);
 // Returns the domain of the elements of `array_type`, or kNone.
 TypeId find_element_domain(DataType array_type);
+// Returns the base type of a domain. An array keeps the domain of its elements.
+DataType remove_outer_domain(DataType type);
 // Returns the type of a column that is declared as `declared_type`. A domain ignores `typmod`.
 // Throws 0A000 for an array of a domain over an array.
 DataType resolve_domain(TypeId declared_type, int32_t typmod = kNoTypmod);

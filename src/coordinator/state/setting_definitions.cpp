@@ -347,6 +347,15 @@ std::string parse_constraint_exclusion(const SettingDefinition& definition, std:
   return parse_any_boolean(definition, text, values);
 }
 
+// `on` stands for release 0.5.
+std::string parse_legacy_dump(const SettingDefinition& definition, std::string_view text,
+                              SettingValues& /*values*/) {
+  if (text.size() == 3 && text >= "0.1" && text <= "0.8") return std::string(text);
+  if (const std::optional<bool> value = parse_boolean_word(text)) return *value ? "on" : "off";
+  throw make_invalid_value_error(definition, text)
+      .with_hint("Use off, or a release from 0.1 to 0.8.");
+}
+
 std::string parse_force_parallel_mode(const SettingDefinition& definition, std::string_view text,
                                       SettingValues& values) {
   if (boost::iequals(text, "regress")) return "regress";
@@ -499,8 +508,8 @@ constexpr SettingDefinition kDefinitions[] = {
     // it on only where neither can happen (journal/time-intervals.md).
     {"tessera.clock_snapshots", "off", parse_value_flag<&SettingValues::allows_clock_snapshots>,
      "Whether snapshots can come from cluster time instead of rounds to the workers."},
-    {"tessera.legacy_dump", "off", parse_any_boolean,
-     "Whether the dump that the session loads comes from release 0.5 or earlier."},
+    {"tessera.legacy_dump", "off", parse_legacy_dump,
+     "The release up to 0.8 that has written the dump that the session loads."},
     {"tessera.max_slot_lag", "1d", parse_timeout<&SettingValues::max_slot_lag>,
      "The lag at which a replication slot that the session creates is invalidated."},
     {"tessera.max_statement_timeout", "0", parse_timeout<&SettingValues::max_statement_timeout>,

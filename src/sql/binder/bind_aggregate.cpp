@@ -210,9 +210,10 @@ ExpressionPtr ExpressionBinder::bind_aggregate_call(
   const ResolvedFunction resolved = resolve_function(call.text, list_types(arguments));
   const AggregateFunction& function = *resolved.aggregate;
   validate_call_form(call, function);
+  const TypeId domain = builder_.apply_polymorphic_domains(function, resolved, arguments);
   builder_.coerce_arguments(arguments, resolved.argument_types);
   DataType result_type = derive_collation(resolved.result_type, arguments);
-  result_type.domain = derive_result_domain(function, arguments);
+  result_type.domain = domain;
   AggregateCall aggregate{.function = &function, .is_distinct = clauses.is_distinct};
   for (const ExpressionPtr& argument : arguments) {
     if (clauses.is_distinct) require_comparable_type(argument->type.id);

@@ -257,7 +257,7 @@ ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& cal
         make_expression(ExpressionKind::kLet, constant->type, {arguments[0], constant}),
         TypeId::kRegtype);
   }
-  const TypeId domain = derive_result_domain(*function.scalar, arguments);
+  const TypeId domain = builder_.apply_polymorphic_domains(*function.scalar, function, arguments);
   ExpressionPtr result = builder_.build_call(function, std::move(arguments));
   if (is_domain_type(find_named_type(described_type))) {
     // Functions see only base types.

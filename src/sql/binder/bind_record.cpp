@@ -18,7 +18,8 @@ using Syntax = ast::ExpressionKind;
 const std::string* find_row_name(const Scope& scope, const ast::Expression& node) {
   if (!node.arguments.empty() || scope.resolves_to_variable(node)) return nullptr;
   if (node.kind == Syntax::kStar) return &node.qualifier;
-  return node.kind == Syntax::kColumn && !scope.resolve_column(node) ? &node.text : nullptr;
+  const bool is_name = node.kind == Syntax::kColumn && node.qualifier.empty();
+  return is_name && !scope.resolve_column(node) ? &node.text : nullptr;
 }
 
 }  // namespace
@@ -43,6 +44,12 @@ std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expres
     if (has_aliases && !is_stored && recorder != nullptr) {
       recorder->star_texts[&node] = format_name(*expanded_name) + ".*";
       recorder->record_star(scope_, node, row.columns);
+    }
+  }
+  if (recorder != nullptr && state_.expanding_views.empty()) {
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (is_field_expansion(node) || names[index] == node.text)
+        recorder->record_field_selection(record.type.id, index);
     }
   }
   if (find_body_recorder(state_) != nullptr && is_field_expansion(node))
@@ -97,18 +104,18 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
   ExpressionList values;
   std::vector<std::string_view> names;
   bool is_relation_row = true;
+  ViewRecorder* recorder = state_.view_recorder;
+  const bool defers_uses = recorder != nullptr && recorder->row_columns;
   for (Scope::Column column : row.columns) {
     is_relation_row &= !column.declared_name.empty();
-    if (state_.view_recorder != nullptr && state_.view_recorder->whole_row_uses &&
-        column.is_used != nullptr)
-      state_.view_recorder->whole_row_uses->push_back(std::exchange(column.is_used, nullptr));
+    if (defers_uses) column.is_used = nullptr;
     values.push_back(column.make_value());
     names.push_back(column.declared_name.empty() ? column.name : column.declared_name);
   }
   // A row in a view or expression has no type name, so that its owner does not depend on the row
   // type.
   std::optional<DataType> row_type;
-  if (rules_.allows_subqueries && (state_.view_recorder == nullptr || state_.view_recorder->body) &&
+  if (rules_.allows_subqueries && (recorder == nullptr || recorder->body) &&
       state_.find_text_owner() == nullptr) {
     row_type = row.table != nullptr && row.table->version != 0
                    ? DataType(find_entry_type(*row.table))
@@ -119,6 +126,14 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
           ? set_domain(builder_.build_internal_call(kMakeRecord, row_type->id, std::move(values)),
                        row_type->domain)
           : builder_.build_record(std::move(values), names, is_relation_row);
+  for (size_t index = 0; defers_uses && index < names.size(); ++index) {
+    const Scope::Column& column = row.columns[index];
+    if (column.is_used == nullptr) continue;
+    recorder->row_columns->push_back(
+        {column.is_used, std::string(names[index]), record->type.id, column.relation_oid});
+  }
+  if (recorder != nullptr && state_.expanding_views.empty() && row.renaming_position != 0)
+    recorder->renaming_positions.insert(row.renaming_position);
   if (BodyRecorder* body = find_body_recorder(state_))
     body->has_aliased_fields |= row.has_numbered_rows;
   if (row.function_row_type && (state_.view_recorder != nullptr || state_.query_owner != nullptr ||
@@ -154,20 +169,74 @@ ExpressionPtr ExpressionBinder::bind_field(const ast::Expression& selection) {
       return bind_expression(selection.arguments[0]);
     throw SqlError(SqlState::kFeatureNotSupported, "row expansion via \"*\" is not supported here");
   }
+  // A repeated binding skips the search for a field, which would take exponential time in a chain.
+  if (state_.expanding_views.empty()) {
+    if (const ast::Expression* call = state_.rewritten_nodes.find_replacement(selection))
+      return bind_expression(*call);
+  }
   // (table).name is the column table.name.
   if (const std::string* row_name =
           rules_.allows_subqueries ? find_row_name(scope_, selection.arguments[0]) : nullptr) {
-    return bind_column({.kind = Syntax::kColumn, .text = selection.text, .qualifier = *row_name});
+    return bind_qualified_name(
+        {.kind = Syntax::kColumn, .text = selection.text, .qualifier = *row_name}, selection);
   }
   const ExpressionPtr record = bind_expression(selection.arguments[0]);
   if (!is_record_type(record->type.id)) {
-    throw SqlError(SqlState::kWrongObjectType,
-                   "column notation .{} applied to type {}, which is not a composite type",
-                   selection.text, format_type_name(record->type.id));
+    return bind_field_call(
+        selection, selection.arguments[0],
+        SqlError(SqlState::kWrongObjectType,
+                 "column notation .{} applied to type {}, which is not a composite type",
+                 selection.text, format_type_name(record->type.id)));
   }
   if (ExpressionPtr field = find_field(selection, record)) return field;
-  throw SqlError(SqlState::kUndefinedColumn, "could not identify column \"{}\" in record data type",
-                 selection.text);
+  return bind_field_call(
+      selection, selection.arguments[0],
+      SqlError(SqlState::kUndefinedColumn, "could not identify column \"{}\" in record data type",
+               selection.text));
+}
+
+ExpressionPtr ExpressionBinder::bind_qualified_name(const ast::Expression& reference,
+                                                    const ast::Expression& node) {
+  try {
+    return scope_.resolve_column(reference);
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kUndefinedColumn) throw;
+    return bind_field_call(node,
+                           {.kind = Syntax::kStar,
+                            .position = state_.rewritten_nodes.allocate_position(),
+                            .qualifier = reference.qualifier},
+                           error);
+  }
+}
+
+ExpressionPtr ExpressionBinder::bind_field_call(const ast::Expression& node,
+                                                const ast::Expression& argument,
+                                                const SqlError& error) {
+  // Stored text has the notation of a call.
+  if (state_.find_text_owner() != nullptr || state_.query_owner != nullptr ||
+      (node.kind == Syntax::kField && node.integer == ast::kVariableField))
+    throw SqlError(error);
+  // The fields of a chain share their position, which identifies a call.
+  const ast::Expression& call = state_.rewritten_nodes.add_replacement(
+      node, {.kind = Syntax::kFunction,
+             .position = state_.rewritten_nodes.allocate_position(),
+             .text = node.text,
+             .arguments = {argument}});
+  try {
+    return bind_expression(call);
+  } catch (const MissingPresenceMarker&) {
+    throw;
+  } catch (SqlError& call_error) {
+    constexpr SqlState kMismatches[] = {SqlState::kUndefinedFunction, SqlState::kAmbiguousFunction,
+                                        SqlState::kWrongObjectType, SqlState::kFeatureNotSupported};
+    if (!state_.called_functions.contains(call.position) &&
+        absl::c_linear_search(kMismatches, call_error.sqlstate)) {
+      state_.rewritten_nodes.remove_replacement(node);
+      throw SqlError(error);
+    }
+    if (call_error.position < 0) call_error.position = node.position;
+    throw;
+  }
 }
 
 }  // namespace tessera

@@ -226,15 +226,17 @@ BoundSource materialize_select(StatementState& state, BoundSelect select) {
 }
 
 // Returns SELECT array_agg(column) FROM `select`.
-BoundSelect aggregate_into_array(BoundSelect select) {
+BoundSelect aggregate_into_array(ExpressionBuilder& builder, BoundSelect select) {
   ExpressionList arguments = {make_column(0, select.columns[0].type)};
   ResolvedFunction function = resolve_function("array_agg", list_types(arguments));
   if (const TypeId type = arguments[0]->type.id; is_vector_type(type)) {
     function.aggregate = find_aggregate_by_signature("array_agg(anynonarray)");
     function.result_type = get_array_type(type);
   }
-  BoundSelect result = project_source(std::make_unique<BoundSelect>(std::move(select)),
-                                      {make_column(0, function.result_type)});
+  DataType type = function.result_type;
+  type.domain = builder.apply_polymorphic_domains(*function.aggregate, function, arguments);
+  BoundSelect result =
+      project_source(std::make_unique<BoundSelect>(std::move(select)), {make_column(0, type)});
   result.grouping = {
       .aggregates = {{.function = function.aggregate, .arguments = std::move(arguments)}}};
   return result;
@@ -351,7 +353,7 @@ ExpressionPtr ExpressionBinder::bind_subquery(const ast::Expression& expression)
       throw SqlError(SqlState::kSyntaxError, "subquery must return only one column");
     }
     if (expression.kind == Syntax::kArraySubquery) {
-      select = aggregate_into_array(std::move(select));
+      select = aggregate_into_array(builder_, std::move(select));
       const DataType type = select.columns[0].type;
       return make_expression(
           ExpressionKind::kCoalesce, type,

@@ -6,7 +6,6 @@
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/stored_calls.h"
-#include "sql/binder/stored_text_writer.h"
 #include "sql/binder/type_binder.h"
 #include "sql/binder/user_aggregates.h"
 #include "sql/parser/extension_list.h"
@@ -78,6 +77,14 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
   return routines;
 }
 
+// Returns CAST(x AS name) for name(x).
+ast::Expression convert_call_to_cast(const ast::Expression& call) {
+  return {.kind = Syntax::kCast,
+          .arguments = call.arguments,
+          .type = std::make_shared<ast::TypeName>(
+              ast::TypeName{.name = call.text, .schema = call.qualifier})};
+}
+
 bool is_type_name_call(const BindingContext& context, const ast::Expression& call) {
   const auto is_named_type = [&](const auto& entry) {
     return entry && entry->kind == RelationKind::kType && entry->name == call.text &&
@@ -98,13 +105,12 @@ bool is_in_subquery(const StatementState& state, const Scope& scope) {
 
 ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& call) {
   const RoutineVector candidates = list_candidate_routines(state_, call);
-  // Among stored texts, only StoredTextWriter::write_expression replaces a function-style cast.
   const bool allows_cast = rules_.allows_subqueries || rules_.name == "DEFAULT expression" ||
                            rules_.name == "check constraint" || rules_.name == "EXECUTE parameter";
   if (candidates.empty() && is_type_name_call(state_.context, call) && allows_cast &&
-      state_.view_recorder == nullptr && state_.find_text_owner() == nullptr) {
+      state_.find_text_owner() == nullptr) {
     state_.last_called_function = nullptr;
-    return bind_cast(convert_call_to_cast(call));
+    return bind_cast(state_.rewritten_nodes.add_replacement(call, convert_call_to_cast(call)));
   }
   if (candidates.empty() && (call.qualifier.empty() || is_extension_object(call.text)))
     return nullptr;

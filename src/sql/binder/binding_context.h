@@ -45,11 +45,9 @@ inline std::span<const std::string> get_default_search_path() {
   return kSchemas;
 }
 
-// The definition of a view or an unquoted body that an earlier release can have stored or printed.
+// The definition of a view or an unquoted body that an earlier release has stored or printed.
 // It keeps the meaning that it had there.
 struct DumpedDefinition {
-  // Its SQL text, or empty if PostgreSQL cannot have printed it. See aliases_rename_fields.
-  std::string_view text{};
   // Up to release 0.5, a field of an anonymous record had the base type of its domain.
   bool lacks_field_domains = false;
 };
@@ -76,7 +74,7 @@ struct BindingContext {
   bool joins_in_subqueries = false;
   // Optional; see planner/table_statistics.h. It affects only the speed of the plan.
   StatisticsSource* statistics = nullptr;
-  // The statement restores a dump: see RoutedInsertNode::is_restore and adapt_lsns.
+  // The statement restores a dump: see RoutedInsertNode::is_restore.
   bool is_restore = false;
   std::optional<DumpedDefinition> dumped_definition{};
   // Those of the running trigger. They hide tables, and are read like `virtual_tables`.

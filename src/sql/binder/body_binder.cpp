@@ -81,7 +81,7 @@ std::vector<ResultColumn> bind_routine_body(const BindingContext& context,
   definition.has_bound_body = true;
   definition.body_oids.clear();
   ViewRecorder recorder;
-  recorder.whole_row_uses.emplace();
+  recorder.row_columns.emplace();
   recorder.expands_aliased_rows = true;
   recorder.is_new_text = !context.dumped_definition;
   std::vector<std::string> texts;
@@ -93,7 +93,7 @@ std::vector<ResultColumn> bind_routine_body(const BindingContext& context,
     state.view_recorder = &recorder;
     state.adds_presence_markers = true;
     columns = bind_command(state, statement, nullptr).result_columns;
-    recorder.record_whole_row_uses(state);
+    recorder.record_whole_row_uses();
     texts.push_back(write_stored_query(state, statement, routine));
   }
   definition.body = fmt::format("{}", fmt::join(texts, ";"));

@@ -2,6 +2,7 @@
 
 #include "sql/binder/collation.h"
 #include "sql/binder/domains.h"
+#include "sql/binder/polymorphic_domains.h"
 #include "sql/binder/relation_uses.h"
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
@@ -39,29 +40,24 @@ ExpressionPtr set_domain(ExpressionPtr value, TypeId domain) {
   return result;
 }
 
-TypeId derive_result_domain(const FunctionSignature& function,
-                            std::span<const ExpressionPtr> arguments) {
-  using enum TypeId;
-  const auto is_array = [](TypeId type) {
-    return type == kAnyArray || type == kAnyCompatibleArray;
+TypeId ExpressionBuilder::apply_polymorphic_domains(const FunctionSignature& signature,
+                                                    const ResolvedFunction& function,
+                                                    ExpressionList& arguments) {
+  const auto has_domain = [](const ExpressionPtr& value) {
+    return value->type.domain != TypeId::kNone;
   };
-  const auto is_element = [](TypeId type) {
-    return type == kAnyElement || type == kAnyNonArray || type == kAnyCompatible;
-  };
-  if (!is_array(function.result_type) && !is_element(function.result_type)) return kNone;
-  TypeId result = kNone;
-  for (size_t index = 0; index < function.argument_types.size(); ++index) {
-    TypeId domain = arguments[index]->type.domain;
-    if (is_array(function.argument_types[index])) {
-      domain = find_element_domain(arguments[index]->type);
-    } else if (!is_element(function.argument_types[index])) {
-      continue;
-    }
-    if (!is_domain_type(domain) || (result != kNone && domain != result)) return kNone;
-    result = domain;
+  if (std::ranges::none_of(arguments, has_domain)) return TypeId::kNone;
+  const std::vector<TypeId>& parameters = signature.argument_types;
+  PolymorphicDomains domains;
+  for (size_t index = 0; index < parameters.size(); ++index)
+    domains.add_argument(arguments[index]->type, parameters[index]);
+  const TypeId domain = domains.apply_domain(function.result_type, signature.result_type).domain;
+  for (size_t index = 0; domain != TypeId::kNone && index < parameters.size(); ++index) {
+    const DataType type = domains.apply_domain(function.argument_types[index], parameters[index]);
+    if (type.domain != TypeId::kNone && arguments[index]->type.id == TypeId::kUnknown)
+      arguments[index] = coerce(arguments[index], type);
   }
-  if (result == kNone || is_element(function.result_type)) return result;
-  return is_array_type(resolve_domain(result).id) ? kNone : get_array_type(result);
+  return domain;
 }
 
 ExpressionPtr ExpressionBuilder::coerce_to_defined_type(ExpressionPtr operand, DataType target,

@@ -81,6 +81,22 @@ bool is_late_bound_name(const ast::Expression& argument) {
              : is_late_bound_name(operand);
 }
 
+// Returns the types to which PostgreSQL converts the operands of `symbol`. It has operators that
+// take a `name` beside `text`, so a later change of the column's type selects the operator again.
+TypeList list_operand_types(std::string_view symbol, TypeId left_type, TypeId right_type) {
+  constexpr std::string_view kPatternSymbols[] = {"~",  "!~",  "~*",  "!~*",
+                                                  "~~", "!~~", "~~*", "!~~*"};
+  const ResolvedFunction function = resolve_operator(symbol, left_type, right_type);
+  TypeList types(function.argument_types.begin(), function.argument_types.end());
+  if (types != TypeList{TypeId::kText, TypeId::kText}) return types;
+  const bool is_comparison = function.scalar->comparison.has_value();
+  if (left_type == TypeId::kName &&
+      (is_comparison || std::ranges::count(kPatternSymbols, symbol) > 0))
+    types[0] = TypeId::kName;
+  if (right_type == TypeId::kName && is_comparison) types[1] = TypeId::kName;
+  return types;
+}
+
 class Deparser {
  public:
   Deparser(const BindingContext& context, const RelationDescriptor& table,
@@ -222,8 +238,7 @@ class Deparser {
 
   Term print_operator(std::string_view symbol, const ast::Expression& left,
                       const ast::Expression& right, std::string_view keyword = {}) {
-    const auto types =
-        resolve_operator(symbol, get_type(left).id, get_type(right).id).argument_types;
+    const TypeList types = list_operand_types(symbol, get_type(left).id, get_type(right).id);
     const Form form = symbol == "+" || symbol == "-"                    ? Form::kSum
                       : symbol == "*" || symbol == "/" || symbol == "%" ? Form::kProduct
                                                                         : Form::kOperator;
@@ -283,7 +298,7 @@ class Deparser {
       const TypeId left_type = get_type(left).id;
       if (left_type == TypeId::kUnknown && !includes_left) return;
       if (is_record_type(left_type) || is_record_type(get_type(right).id)) return;
-      const auto types = resolve_operator(symbol, left_type, get_type(right).id).argument_types;
+      const TypeList types = list_operand_types(symbol, left_type, get_type(right).id);
       if (includes_left) texts[&left] = '(' + print_as(left, types[0]).text + ')';
       texts[&right] = '(' + print_as(right, types[1]).text + ')';
     };
@@ -352,8 +367,7 @@ class Deparser {
       for (const auto& element : elements) terms.push_back(print_operator(symbol, value, element));
       return join_terms(list.is_negated ? Form::kAnd : Form::kOr, terms);
     }
-    const auto operand_types =
-        resolve_operator(symbol, types[0].id, common_type->id).argument_types;
+    const TypeList operand_types = list_operand_types(symbol, types[0].id, common_type->id);
     std::string array = fmt::format("ARRAY[{}]", print_list(elements, {&common_type->id, 1}));
     if (operand_types[1] != common_type->id) {
       array = fmt::format("{}::{}[]", options_.is_pretty ? array : '(' + array + ')',
@@ -434,7 +448,7 @@ class Deparser {
           Syntax::kOperator,        Syntax::kFunction,   Syntax::kInList,
           Syntax::kArrayComparison, Syntax::kBetween,    Syntax::kIsDistinctFrom,
           Syntax::kSearchedCase,    Syntax::kSimpleCase, Syntax::kCoalesce,
-          Syntax::kGreatest,        Syntax::kLeast};
+          Syntax::kGreatest,        Syntax::kLeast,      Syntax::kNullIf};
       const bool is_typed =
           options_.has_typed_comparisons && std::ranges::count(kTypedKinds, node.kind) > 0;
       return is_typed || node.kind == Syntax::kCast || can_need_qualifier(node) ||
@@ -450,10 +464,9 @@ class Deparser {
     const ast::Expression& value = comparison.arguments[0];
     const ast::Expression& array = comparison.arguments[1];
     const TypeId array_type = get_type(array).id;
-    const auto types =
-        resolve_operator(comparison.text, get_type(value).id,
-                         array_type == TypeId::kUnknown ? array_type : get_element_type(array_type))
-            .argument_types;
+    const TypeList types = list_operand_types(
+        comparison.text, get_type(value).id,
+        array_type == TypeId::kUnknown ? array_type : get_element_type(array_type));
     return {fmt::format("{} {} {} ({})", enclose(print_as(value, types[0]), Form::kOperator),
                         format_operator(comparison.text, types[0]),
                         comparison.integer != 0 ? "ALL" : "ANY",
@@ -547,6 +560,32 @@ class Deparser {
     return {fmt::format("ARRAY[{}]", print_list(array.arguments, {&element_type, 1}))};
   }
 
+  Term print_between(const ast::Expression& test) {
+    const auto print_range = [&](const ast::Expression& low, const ast::Expression& high) {
+      const ast::Expression& value = test.arguments[0];
+      return join_terms(test.is_negated ? Form::kOr : Form::kAnd,
+                        {print_operator(test.is_negated ? "<" : ">=", value, low),
+                         print_operator(test.is_negated ? ">" : "<=", value, high)});
+    };
+    Term range = print_range(test.arguments[1], test.arguments[2]);
+    if (test.integer == 0) return range;
+    return join_terms(test.is_negated ? Form::kAnd : Form::kOr,
+                      {range, print_range(test.arguments[2], test.arguments[1])});
+  }
+
+  Term print_nullif(const ast::Expression& call) {
+    const DataType type = get_type(call.arguments[0]);
+    const TypeList types = list_operand_types("=", type.id, get_type(call.arguments[1]).id);
+    // The result has the type of the converted first operand. A date or an array is not converted.
+    const bool keeps_type =
+        type.id == TypeId::kDate || type.id == TypeId::kTimestamp || is_array_type(type.id);
+    const DataType result_type = keeps_type ? remove_outer_domain(type) : DataType(types[0]);
+    const DataType right_type =
+        is_array_type(type.id) && type.id == types[1] ? result_type : types[1];
+    return {fmt::format("NULLIF({}, {})", print_branch(call.arguments[0], result_type),
+                        print_branch(call.arguments[1], right_type))};
+  }
+
   Term print_predicate(const ast::Expression& expression) {
     const std::vector<ast::Expression>& arguments = expression.arguments;
     const bool is_negated = expression.is_negated;
@@ -573,10 +612,9 @@ class Deparser {
         return is_negated ? negate_term(test) : test;
       }
       case Syntax::kBetween:
-        if (expression.integer != 0) break;
-        return join_terms(is_negated ? Form::kOr : Form::kAnd,
-                          {print_operator(is_negated ? "<" : ">=", arguments[0], arguments[1]),
-                           print_operator(is_negated ? ">" : "<=", arguments[0], arguments[2])});
+        return print_between(expression);
+      case Syntax::kNullIf:
+        return print_nullif(expression);
       case Syntax::kCoalesce:
       case Syntax::kGreatest:
       case Syntax::kLeast: {

@@ -157,6 +157,7 @@ ExpressionPtr ExpressionBinder::bind_column(const ast::Expression& reference) {
                    rules_.name);
   }
   if (reference.kind == Syntax::kStar) return bind_whole_row(reference.qualifier);
+  if (!reference.qualifier.empty()) return bind_qualified_name(reference, reference);
   ExpressionPtr value = scope_.resolve_column(reference);
   return value != nullptr ? value : bind_whole_row(reference.text);
 }
@@ -253,8 +254,11 @@ ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {
   // PostgreSQL has operators for the mixed date and timestamp types, so the first one is kept.
   const bool keeps_type =
       operands[0]->type.id == TypeId::kDate || operands[0]->type.id == TypeId::kTimestamp;
+  if (operands[0]->type.id == TypeId::kUnknown && is_array_type(operands[1]->type.id))
+    operands[0] = builder_.coerce(operands[0], remove_outer_domain(operands[1]->type));
   if (!keeps_type) builder_.coerce_arguments(operands, equality.argument_types);
-  const DataType type = inherit_collation(operands[0]->type.get_base_type(), operands[1]->type);
+  const DataType type =
+      inherit_collation(remove_outer_domain(operands[0]->type), operands[1]->type);
   const ExpressionPtr value = make_expression(ExpressionKind::kLetValue, type);
   ExpressionPtr result = make_expression(
       ExpressionKind::kCase, type,

@@ -69,6 +69,13 @@ class ExpressionBinder {
  private:
   // Returns the field of `record` that is called `node.text`, or null.
   ExpressionPtr find_field(const ast::Expression& node, const ExpressionPtr& record);
+  // Binds the qualified column `reference`, which is written as `node`, or else a function of its
+  // row.
+  ExpressionPtr bind_qualified_name(const ast::Expression& reference, const ast::Expression& node);
+  // Binds `node` as a call of the function `node.text` with `argument`. Throws `error` if none
+  // fits.
+  ExpressionPtr bind_field_call(const ast::Expression& node, const ast::Expression& argument,
+                                const SqlError& error);
   // A side of a comparison: the fields of a row constructor, or one scalar.
   struct Operand {
     ExpressionList fields;

@@ -224,7 +224,9 @@ void ExpressionBuilder::adapt_lsns(std::span<ExpressionPtr> operands) {
       std::ranges::none_of(operands, is_string_other_than_lsn))
     return;
   for (ExpressionPtr& operand : operands) {
-    if (is_lsn(operand)) operand = coerce(operand, TypeId::kText);
+    if (!is_lsn(operand)) continue;
+    add_text_lsn(operand);
+    operand = coerce(operand, TypeId::kText);
   }
 }
 
@@ -236,6 +238,7 @@ void ExpressionBuilder::adapt_lsn_to_array(ExpressionPtr& operand, const Express
   try {
     parse_text_value(array->value.get_string(), get_array_type(TypeId::kPgLsn), {});
   } catch (const SqlError&) {
+    add_text_lsn(operand);
     operand = coerce(operand, TypeId::kText);
   }
 }
@@ -326,7 +329,6 @@ DataType ExpressionBuilder::get_field_type(TypeId record_type, const RecordField
 }
 
 ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t index) {
-  has_field_selection_ = true;
   if (record->kind == ExpressionKind::kCall && record->function->name == kMakeRecord &&
       !record->contains_kind(ExpressionKind::kSetReturningCall)) {
     return set_collation(record->children[index],
@@ -353,7 +355,9 @@ ExpressionList ExpressionBuilder::expand_record(const ExpressionPtr& record) {
 ExpressionPtr ExpressionBuilder::build_operator(std::string_view symbol, ExpressionList operands) {
   adapt_lsns(operands);
   const ResolvedFunction function = resolve_operator(symbol, list_types(operands));
+  const TypeId domain = apply_polymorphic_domains(*function.scalar, function, operands);
   ExpressionPtr call = build_call(function, std::move(operands));
+  if (domain != TypeId::kNone) return set_domain(std::move(call), domain);
   if (symbol != "=" || call->kind != ExpressionKind::kCall ||
       call->children[0]->type.id != TypeId::kTid)
     return call;

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
@@ -84,6 +85,11 @@ class ExpressionBuilder {
   void adapt_lsns(std::span<ExpressionPtr> operands);
   // The same for the operand of ANY or ALL, beside the elements of an untyped `array`.
   void adapt_lsn_to_array(ExpressionPtr& operand, const ExpressionPtr& array);
+  // Returns the operands that those two have cast, and those of add_text_lsn.
+  [[nodiscard]] const absl::flat_hash_set<ExpressionPtr>& get_text_lsns() const {
+    return text_lsns_;
+  }
+  void add_text_lsn(ExpressionPtr operand) { text_lsns_.insert(std::move(operand)); }
   // Gives an operand of type kUnknown the type text.
   ExpressionPtr resolve_unknown(ExpressionPtr operand);
   // Coerces `operands` to their common type, and returns it.
@@ -92,6 +98,10 @@ class ExpressionBuilder {
   // Like coerce_arguments, but a date beyond the range of timestamps is no error.
   void coerce_comparison_operands(ExpressionList& operands, std::span<const TypeId> types);
 
+  // Returns the DataType::domain of the result of a polymorphic `function`, such as array_agg, and
+  // tests the untyped `arguments` that get that domain.
+  TypeId apply_polymorphic_domains(const FunctionSignature& signature,
+                                   const ResolvedFunction& function, ExpressionList& arguments);
   ExpressionPtr build_call(const ResolvedFunction& function, ExpressionList arguments);
   ExpressionPtr build_operator(std::string_view symbol, ExpressionList operands);
 
@@ -114,8 +124,6 @@ class ExpressionBuilder {
   LiteralTypes& get_literal_types() { return literal_types_; }
   // The types of the literals so far that are named types, arrays of them or regclass, by position.
   absl::btree_map<int, TypeId>& get_catalog_literals() { return catalog_literals_; }
-  // Whether build_field has been called.
-  [[nodiscard]] bool has_field_selection() const { return has_field_selection_; }
 
   [[nodiscard]] const BindingContext& get_context() const { return context_; }
 
@@ -162,8 +170,8 @@ class ExpressionBuilder {
   absl::btree_map<int, TypeId> catalog_literals_;
   std::span<const TypeId> literal_enum_types_;
   int conditional_depth_ = 0;
-  bool tolerates_lsns_ = context_.is_restore;
-  bool has_field_selection_ = false;
+  bool tolerates_lsns_ = context_.dumped_definition.has_value();
+  absl::flat_hash_set<ExpressionPtr> text_lsns_;
   bool tracks_domain_calls_ = false;
   size_t repeated_node_count_ = 0;
   // Raised last, because PostgreSQL folds constants after it has checked the whole statement.
@@ -180,9 +188,6 @@ inline ExpressionPtr make_let_value(DataType type, uint32_t depth = 0) {
 
 // Returns `value` with another DataType::domain, without testing any constraint.
 ExpressionPtr set_domain(ExpressionPtr value, TypeId domain);
-// Returns the DataType::domain of the result of a polymorphic `function`, such as array_agg.
-TypeId derive_result_domain(const FunctionSignature& function,
-                            std::span<const ExpressionPtr> arguments);
 
 using TypeList = absl::InlinedVector<TypeId, 4>;
 TypeList list_types(std::span<const ExpressionPtr> expressions);

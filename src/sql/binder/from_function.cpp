@@ -47,12 +47,12 @@ bool returns_composite(const StatementState& state, const ast::Expression& call,
 }
 
 // Up to release 0.6, the column aliases of a function renamed the fields of its whole row in a view
-// or an unquoted body. Text that Tessera has stored or dumped keeps that meaning, and any other
-// definition avoids it with ROWS FROM, which is equivalent in PostgreSQL.
+// or an unquoted body. Text that an earlier release has stored or dumped keeps that meaning, and
+// any other definition avoids it with ROWS FROM, which is equivalent in PostgreSQL.
 bool aliases_rename_fields(const StatementState& state, const ast::FromItem& item) {
   if (item.is_rows_from) return false;
   if (state.view_recorder != nullptr && state.expanding_views.empty())
-    return !has_new_aliases(state, item);
+    return !state.view_recorder->is_new_text;
   return state.query_owner != nullptr || state.find_text_owner() != nullptr;
 }
 
@@ -129,8 +129,12 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
     values[index] = state_.builder.resolve_unknown(std::move(values[index]));
     const ExpressionPtr value = make_column(index, values[index]->type);
     if (is_record_type(value->type.id)) {
-      for (const RecordField& field : get_record_fields(value->type.id))
+      const std::span<const RecordField> fields = get_record_fields(value->type.id);
+      for (const RecordField& field : fields) {
         columns.push_back({field.name, state_.builder.get_field_type(value->type.id, field)});
+        if (state_.view_recorder != nullptr && state_.expanding_views.empty())
+          state_.view_recorder->record_field_selection(value->type.id, &field - fields.data());
+      }
       std::ranges::move(state_.builder.expand_record(value), std::back_inserter(outputs));
       continue;
     }
@@ -208,6 +212,7 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   scope_.get_last_relation().is_scalar = is_scalar;
   if (has_named_row && !has_renamed_field)
     scope_.get_last_relation().function_row_type = result_type;
+  if (has_renamed_field) scope_.get_last_relation().renaming_position = call.position;
   scope_.get_last_relation().has_numbered_rows = has_composite_result && item.has_ordinality;
   return source;
 }

@@ -17,6 +17,7 @@
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/trigger_binder.h"
 #include "sql/parser/copy_statement.h"
+#include "sql/plan/stored_text.h"
 
 namespace tessera {
 namespace {
@@ -55,19 +56,27 @@ ExpressionPtr use_default(StatementState& state, const RelationDescriptor& relat
 }
 
 // Appends an assignment to each generated column whose inputs are assigned. RowUpdater evaluates it
-// for the new row.
+// for the new row. A stored value can also be from before the replacement of a function. As in
+// PostgreSQL, only an UPDATE keeps that.
 void assign_generated_columns(const BindingContext& context, const RelationDescriptor& relation,
                               const StoredExpressions& stored, const std::vector<bool>& is_assigned,
-                              std::vector<Assignment>& assignments) {
+                              bool is_update_statement, std::vector<Assignment>& assignments) {
+  const std::vector<Assignment> inputs = assignments;
+  if (inputs.empty()) return;
   for (uint32_t index = 0; index < relation.columns.size(); ++index) {
-    if (!relation.columns[index].is_generated || is_assigned[index]) continue;
-    bool is_affected = false;
+    const ColumnDescriptor& column = relation.columns[index];
+    if (!column.is_generated || is_assigned[index]) continue;
+    // An inlined function need not read its argument.
+    bool is_affected = std::ranges::any_of(inputs, [&](const Assignment& input) {
+      return mentions_column(column.default_expression, input.column_index);
+    });
     visit_expression(*stored.defaults[index], [&](const Expression& node) {
       is_affected |= node.kind == ExpressionKind::kColumn && is_assigned[node.index];
     });
-    if (!is_affected) continue;
+    if (!is_affected && (is_update_statement || !mentions_function(column.default_expression)))
+      continue;
     assignments.push_back({index, stored.defaults[index]});
-    record_default_calls(context, relation, relation.columns[index]);
+    record_default_calls(context, relation, column);
   }
 }
 
@@ -381,7 +390,8 @@ BoundSelect compute_generated_columns(BoundSelect rows, const RelationDescriptor
 std::vector<Assignment> bind_assignments(StatementState& state, const Scope& scope,
                                          const ModificationTarget& target,
                                          const StoredExpressions& stored,
-                                         std::span<const ast::Assignment> syntax) {
+                                         std::span<const ast::Assignment> syntax,
+                                         bool is_update_statement) {
   const RelationDescriptor& relation = *target.get_table();
   ExpressionBinder binder(state, scope, {.name = "UPDATE"});
   std::vector<Assignment> assignments;
@@ -431,7 +441,8 @@ std::vector<Assignment> bind_assignments(StatementState& state, const Scope& sco
                                              std::move(value), relation.columns[column_index])});
   // PostgreSQL evaluates the assignments in the order of the columns.
   std::ranges::sort(assignments, {}, &Assignment::column_index);
-  assign_generated_columns(state.context, relation, stored, is_assigned, assignments);
+  assign_generated_columns(state.context, relation, stored, is_assigned, is_update_statement,
+                           assignments);
   return assignments;
 }
 
@@ -494,10 +505,13 @@ BoundStatement bind_update(StatementState& state, const ast::UpdateStatement& up
   const Scope& scope = from_clause.get_scope();
   ExpressionPtr where = target.restrict_condition(bind_where(state, scope, update.where));
   SelectList returning = bind_returning(state, scope, relation->id, update.returning);
-  BoundUpdate bound{
-      relation,         std::move(from),
-      std::move(where), bind_assignments(state, scope, target, *stored, update.assignments),
-      stored->checks,   std::move(returning.outputs)};
+  BoundUpdate bound{relation,
+                    std::move(from),
+                    std::move(where),
+                    bind_assignments(state, scope, target, *stored, update.assignments,
+                                     /*is_update_statement=*/true),
+                    stored->checks,
+                    std::move(returning.outputs)};
   bound.triggers = bind_triggers(state.context, relation, kUpdateEvent, bound.assignments);
   bound.view_rows = target.bind_view_rows(state);
   if (target.is_view())

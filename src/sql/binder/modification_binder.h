@@ -24,7 +24,8 @@ std::shared_ptr<const StoredExpressions> load_target_expressions(const BindingCo
 std::vector<Assignment> bind_assignments(StatementState& state, const Scope& scope,
                                          const ModificationTarget& target,
                                          const StoredExpressions& stored,
-                                         std::span<const ast::Assignment> syntax);
+                                         std::span<const ast::Assignment> syntax,
+                                         bool is_update_statement = false);
 // Returns all columns of the table for the values `syntax`. The generated ones are NULL.
 ExpressionList bind_inserted_row(StatementState& state, const Scope& scope,
                                  const ModificationTarget& target, const StoredExpressions& stored,

@@ -10,8 +10,8 @@
 #include "sql/plan/user_function.h"
 
 // A whole row in a view has the current columns of its table, but the view's text selects and
-// expands the fields that it had at the definition. Those are still the first fields, because such
-// a view prevents dropping them. Binding the text with the original rows gives their names.
+// expands the fields that it had at the definition. Those that have not been dropped are still the
+// first fields. Binding the text with the original rows gives their names.
 namespace tessera {
 
 // A field selection, an expansion, or a function in FROM that returns a record.

@@ -4,6 +4,7 @@
 
 #include "catalog/routines.h"
 #include "sql/binder/collation.h"
+#include "sql/binder/polymorphic_domains.h"
 #include "sql/binder/side_effects.h"
 #include "sql/binder/stored_calls.h"
 #include "sql/binder/stored_expressions.h"
@@ -121,36 +122,6 @@ RoutineMatch select_routine(const RoutineArguments& call, RoutineList candidates
   }
   return std::move(matches[index]);
 }
-
-// As in PostgreSQL, a family of polymorphic types stands for a domain if all of its typed arguments
-// have that domain.
-class PolymorphicDomains {
- public:
-  void add_argument(DataType argument, TypeId parameter) {
-    if (argument.id == TypeId::kUnknown) return;
-    const TypeId domain = is_array(parameter) ? find_element_domain(argument) : argument.domain;
-    std::optional<TypeId>& common = domains_[is_compatible(parameter)];
-    common = is_domain_type(domain) && common.value_or(domain) == domain ? domain : TypeId::kNone;
-  }
-
-  // `resolved` is the actual type of `parameter` without a domain.
-  [[nodiscard]] DataType apply_domain(TypeId resolved, TypeId parameter) const {
-    const TypeId domain = domains_[is_compatible(parameter)].value_or(TypeId::kNone);
-    if (domain == TypeId::kNone) return resolved;
-    return resolve_domain(is_array(parameter) ? get_array_type(domain) : domain);
-  }
-
- private:
-  static bool is_array(TypeId parameter) {
-    return parameter == TypeId::kAnyArray || parameter == TypeId::kAnyCompatibleArray;
-  }
-  static bool is_compatible(TypeId parameter) {
-    return parameter == TypeId::kAnyCompatible || parameter == TypeId::kAnyCompatibleArray;
-  }
-
-  // For the families of anyelement and anycompatible.
-  std::array<std::optional<TypeId>, 2> domains_;
-};
 
 std::shared_ptr<const UserFunction> resolve_routine_types(const RoutineArguments& call,
                                                           const RoutineMatch& match,

@@ -298,8 +298,12 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
     if (parent_ == nullptr) throw_missing_relation(relation_name);
     WholeRow row = parent_->resolve_whole_row(relation_name);
     if (correlation_ == nullptr) return row;
-    for (Column& column : row.columns)
+    for (Column& column : row.columns) {
+      // The caller decides whether the row uses the column.
+      bool* const is_used = std::exchange(column.is_used, nullptr);
       column.merged_value = capture_expanded_column(*correlation_, column);
+      column.is_used = is_used;
+    }
     if (row.presence_marker) row.presence_marker = correlation_->capture_value(row.presence_marker);
     return row;
   }
@@ -307,6 +311,7 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
   row.table = relation->table;
   row.function_row_type = relation->function_row_type;
   row.has_numbered_rows = relation->has_numbered_rows;
+  row.renaming_position = relation->renaming_position;
   // In a view, columns added after its definition have no names, but belong to the table's row.
   if (const RelationDescriptor* table = relation->row_source;
       table != nullptr && table->version != 0) {
@@ -319,6 +324,8 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
       row.columns.push_back(
           {.name = column.name, .type = column.type, .index = relation->first_column + index});
     }
+  }
+  if (const RelationDescriptor* table = relation->table; table != nullptr && table->version != 0) {
     std::erase_if(row.columns, [&](const Column& column) {
       return table->columns[column.index - relation->first_column].is_dropped;
     });
@@ -328,7 +335,7 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
   for (const Column& column : row.columns) {
     if (relation->table != nullptr &&
         relation->table->columns[column.index - relation->first_column].is_not_null) {
-      row.presence_marker = column.make_value();
+      row.presence_marker = make_column(column.index, column.type);
     }
   }
   if (row.presence_marker == nullptr) throw MissingPresenceMarker();

@@ -43,6 +43,8 @@ void coerce_operand(ExpressionBuilder& builder, const std::vector<ResultColumn>&
   for (uint32_t index = 0; index < columns.size(); ++index) {
     ExpressionPtr& output = operand.outputs[index];
     if (output->type.id == TypeId::kUnknown) output = builder.coerce(output, columns[index].type);
+    if (output->type.id == TypeId::kPgLsn && columns[index].type.id == TypeId::kText)
+      builder.add_text_lsn(output);
     outputs.push_back(builder.coerce(make_column(index, output->type), columns[index].type));
     has_cast |= outputs.back()->kind != ExpressionKind::kColumn;
   }

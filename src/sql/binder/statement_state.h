@@ -12,6 +12,7 @@
 #include "sql/binder/binding_context.h"
 #include "sql/binder/bound_statement.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/rewritten_nodes.h"
 #include "sql/binder/scope.h"
 #include "sql/parser/ast.h"
 #include "sql/plan/session_accesses.h"
@@ -104,6 +105,7 @@ struct StatementState {
   std::multimap<TypeId, std::vector<std::string>> function_row_aliases;
   // The stored functions in the statement's own text, by the position of the call.
   std::map<int, std::shared_ptr<const RelationDescriptor>> called_functions;
+  RewrittenNodes rewritten_nodes;
   // Null if the call that was bound last is that of a built-in function.
   std::shared_ptr<const RelationDescriptor> last_called_function;
   // Set in the clauses that are matched with grouping sets. A call is another key than its body.

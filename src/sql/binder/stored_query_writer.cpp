@@ -52,9 +52,9 @@ class StoredQueryWriter {
 
   // See aliases_rename_fields.
   void mark_function(ast::FromItem& item) const {
-    item.is_rows_from |= has_new_aliases(state_, item) && !state_.function_row_aliases.empty() &&
-                         !item.column_aliases.empty() && item.column_types.empty() &&
-                         !item.has_ordinality;
+    item.is_rows_from |= state_.view_recorder->is_new_text &&
+                         !state_.function_row_aliases.empty() && !item.column_aliases.empty() &&
+                         item.column_types.empty() && !item.has_ordinality;
   }
 
   [[nodiscard]] const std::vector<std::string>* find_join_columns(const ast::Join& join) const {
@@ -87,8 +87,13 @@ class StoredQueryWriter {
   std::string replace_node(const ast::Expression& node) {
     const auto& star_texts = state_.view_recorder->star_texts;
     if (const auto star = star_texts.find(&node); star != star_texts.end()) return star->second;
-    if (const ast::Expression* reference = find_resolved_reference(node))
-      return format_expression(*reference);
+    if (const ast::Expression* replacement = writer_.find_replacement(node))
+      return format_expression(*replacement, hooks_);
+    if (const ast::Expression* reference = find_resolved_reference(node)) {
+      // The field of a parameter can be a function.
+      return reference->kind == ast::ExpressionKind::kField ? format_expression(*reference, hooks_)
+                                                            : format_expression(*reference);
+    }
     return is_field_expansion(node) ? expand_fields(node) : writer_.replace_literal(node);
   }
 
@@ -98,8 +103,10 @@ class StoredQueryWriter {
   [[nodiscard]] std::string replace_item(const ast::SelectItem& item) const {
     using enum ast::ExpressionKind;
     constexpr ast::ExpressionKind kKinds[] = {kString, kCast, kSubscript, kCollate};
-    const ast::Expression* reference = find_resolved_reference(get_naming_node(item.expression));
-    const bool loses_name = reference != nullptr && reference->kind == kParameter;
+    const ast::Expression& naming_node = get_naming_node(item.expression);
+    const ast::Expression* reference = find_resolved_reference(naming_node);
+    const bool loses_name = (reference != nullptr && reference->kind == kParameter) ||
+                            writer_.find_replacement(naming_node) != nullptr;
     if (!item.alias.empty() ||
         (!loses_name && std::ranges::count(kKinds, item.expression.kind) == 0))
       return "";

@@ -95,19 +95,13 @@ std::optional<ast::Expression> expand_table_rows(const ast::Expression& row,
   return result;
 }
 
-ast::Expression convert_call_to_cast(const ast::Expression& call) {
-  return {.kind = Syntax::kCast,
-          .arguments = call.arguments,
-          .type = std::make_shared<ast::TypeName>(
-              ast::TypeName{.name = call.text, .schema = call.qualifier})};
-}
-
 StoredTextWriter::StoredTextWriter(StatementState& state)
     : format_context_(state.context.format_context),
       literal_types_(std::exchange(state.builder.get_literal_types(), {})),
       catalog_literals_(std::exchange(state.builder.get_catalog_literals(), {})),
       named_types_(std::exchange(state.named_types, {})),
-      called_functions_(std::exchange(state.called_functions, {})) {}
+      called_functions_(std::exchange(state.called_functions, {})),
+      rewritten_nodes_(std::exchange(state.rewritten_nodes, {})) {}
 
 std::string StoredTextWriter::write_expression(const ast::Expression& expression,
                                                const RelationDescriptor& table) {
@@ -115,10 +109,8 @@ std::string StoredTextWriter::write_expression(const ast::Expression& expression
     if (node.kind == Syntax::kStar) return format_placeholder({Kind::kTable}) + ".*";
     if (const std::optional<ast::Expression> row = expand_table_rows(node, table))
       return write_expression(*row, table);
-    if (node.kind == Syntax::kFunction && node.arguments.size() == 1 &&
-        named_types_.contains({node.qualifier, node.text}) &&
-        !called_functions_.contains(node.position) && get_function_overloads(node.text).empty())
-      return write_expression(convert_call_to_cast(node), table);
+    if (const ast::Expression* replacement = find_replacement(node))
+      return write_expression(*replacement, table);
     if (const std::optional<uint32_t> index = find_selected_column(node, table)) {
       std::string column = format_placeholder({Kind::kColumn, *index});
       if (is_table_row(node.arguments[0], table)) return column;
@@ -143,6 +135,8 @@ std::string StoredTextWriter::write_trigger_condition(const ast::Expression& con
     return row_name + '.' + format_placeholder({Kind::kColumn, index});
   };
   const auto replace_node = [&](const ast::Expression& node) -> std::string {
+    if (const ast::Expression* replacement = find_replacement(node))
+      return write_trigger_condition(*replacement, table);
     // A later column can be called "old" or "new".
     if (const std::string* row_name = find_trigger_row(node)) return format_name(*row_name) + ".*";
     if (node.kind == Syntax::kRow) {

@@ -6,9 +6,6 @@
 
 namespace tessera {
 
-// Returns CAST(x AS name) for name(x).
-ast::Expression convert_call_to_cast(const ast::Expression& call);
-
 // If `row` is a constructor that expands the row of `table`, returns it with the present columns.
 std::optional<ast::Expression> expand_table_rows(const ast::Expression& row,
                                                  const RelationDescriptor& table);
@@ -26,6 +23,10 @@ class StoredTextWriter {
   // The same for a WHEN clause, whose references to the rows keep their qualifiers.
   std::string write_trigger_condition(const ast::Expression& condition,
                                       const RelationDescriptor& table);
+  // See RewrittenNodes.
+  [[nodiscard]] const ast::Expression* find_replacement(const ast::Expression& node) const {
+    return rewritten_nodes_.find_replacement(node);
+  }
   // These implement FormatHooks.
   std::string replace_literal(const ast::Expression& node);
   std::string replace_type(const ast::TypeName& type_name);
@@ -43,6 +44,7 @@ class StoredTextWriter {
   absl::btree_map<int, TypeId> catalog_literals_;
   std::map<QualifiedName, TypeId> named_types_;
   std::map<int, std::shared_ptr<const RelationDescriptor>> called_functions_;
+  RewrittenNodes rewritten_nodes_;
   // The first arguments of the sequence functions so far.
   absl::flat_hash_set<const ast::Expression*> sequence_arguments_;
   std::vector<TypeId> used_types_;

@@ -3,11 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
+#include "catalog/entry_types.h"
 #include "sql/binder/record_uses.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/stored_query_writer.h"
 #include "sql/binder/table_definition.h"
-#include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/stored_text.h"
 
@@ -115,10 +115,20 @@ void BodyRecorder::record_reference(const Scope& scope, const ast::Expression& r
   }
 }
 
-void ViewRecorder::record_whole_row_uses(const StatementState& state) {
-  // A whole row follows its table's columns, unless the query can select one of its fields.
-  for (bool* is_used : std::exchange(*whole_row_uses, {}))
-    *is_used |= state.builder.has_field_selection();
+void ViewRecorder::record_field_selection(TypeId record_type, size_t index) {
+  selected_fields.emplace(get_record_fields(record_type)[index].name, record_type);
+}
+
+void ViewRecorder::record_whole_row_uses() {
+  for (const RowColumn& column : std::exchange(*row_columns, {})) {
+    for (auto field = selected_fields.lower_bound({column.name, TypeId::kNone});
+         field != selected_fields.end() && field->first == column.name; ++field) {
+      // A cast or a common type can have given the row another type.
+      const TypeId type = field->second;
+      *column.is_used |= type == column.row_type || replaces_row_type(type) ||
+                         (is_row_type(type) && get_type_entry_oid(type) == column.relation_oid);
+    }
+  }
 }
 
 std::vector<ViewSource> ViewRecorder::list_sources() const {
@@ -158,15 +168,6 @@ void ViewRecorder::record_star(const Scope& scope, const ast::Expression& star,
   star_texts[&star] = fmt::format("{}", fmt::join(texts, ", "));
 }
 
-bool has_new_aliases(const StatementState& state, const ast::FromItem& item) {
-  if (state.view_recorder->is_new_text) return true;
-  if (!state.context.dumped_definition || item.column_aliases.empty()) return false;
-  // PostgreSQL prints `f() r(a)`, and every release of Tessera `f() AS r (a)`.
-  const std::string_view text = state.context.dumped_definition->text;
-  return text.find(") " + quote_identifier(item.alias) + '(') != std::string_view::npos ||
-         text.find(") " + format_name(item.alias) + '(') != std::string_view::npos;
-}
-
 void add_result_columns(std::span<const ResultColumn> columns, std::span<const std::string> names,
                         RelationDescriptor& relation) {
   if (names.size() > columns.size()) {
@@ -188,7 +189,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
                    "views must not contain data-modifying statements in WITH");
   }
   ViewRecorder recorder;
-  recorder.whole_row_uses.emplace();
+  recorder.row_columns.emplace();
   // The text of a stored view, which has sources, or of a dumped one keeps its meaning.
   recorder.expands_aliased_rows = view.get_view().sources.empty() && !context.dumped_definition;
   recorder.is_new_text = recorder.expands_aliased_rows;
@@ -199,7 +200,7 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   state.uses_original_rows = !recorder.sources.empty();
   state.adds_presence_markers = true;
   add_result_columns(bind_select(state, select, nullptr).columns, column_names, view);
-  recorder.record_whole_row_uses(state);
+  recorder.record_whole_row_uses();
   view.definition = ViewDefinition{write_stored_query(state, query, view), recorder.list_sources()};
   // A construct that the formatter gets wrong must not become a view that cannot be read.
   StatementState stored_state(context);

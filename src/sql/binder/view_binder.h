@@ -38,12 +38,25 @@ struct ViewRecorder {
   std::map<QualifiedName, Source> sources;
   // The elements of `column_uses` that a `*` stands for.
   std::set<const bool*> star_uses;
-  // If set, whole-row references add their elements of `column_uses` instead of setting them.
-  std::optional<std::vector<bool*>> whole_row_uses;
+  // A column of a whole row, on which the query depends only if it selects that field.
+  struct RowColumn {
+    // An element of `column_uses`.
+    bool* is_used;
+    std::string name;
+    TypeId row_type;
+    uint32_t relation_oid;
+  };
+  // If set, whole-row references add their columns instead of setting `column_uses`.
+  std::optional<std::vector<RowColumn>> row_columns;
+  // The name and the record type of each field that the query selects.
+  std::set<std::pair<std::string, TypeId>> selected_fields;
   // `(alias).*` has the column aliases, and is recorded like a `*` if they rename a column.
   bool expands_aliased_rows = false;
-  // False if the text comes from the catalog or from a dump.
+  // False if the text comes from the catalog or from a dump of an earlier release.
   bool is_new_text = false;
+  // The positions of the function calls whose column aliases rename the fields of a whole row that
+  // the query uses. See aliases_rename_fields.
+  std::set<int> renaming_positions;
   // The SQL text that each `*` stands for.
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
   // The names that a (record).* in a body stands for.
@@ -59,8 +72,9 @@ struct ViewRecorder {
   std::optional<UsingJoinRecorder> using_joins;
   std::optional<BodyRecorder> body;
 
-  // Call it after `state` has bound a statement.
-  void record_whole_row_uses(const StatementState& state);
+  void record_field_selection(TypeId record_type, size_t index);
+  // Sets `column_uses` for the selected fields of whole rows. Call it after binding a statement.
+  void record_whole_row_uses();
   [[nodiscard]] std::vector<ViewSource> list_sources() const;
   void record_expression(const ast::Expression& expression, ExpressionPtr bound);
   void record_star(const Scope& scope, const ast::Expression& star,
@@ -83,9 +97,6 @@ inline BodyRecorder* find_body_recorder(const StatementState& state) {
 // that `view` already has limit the columns that the query sees.
 void bind_view_definition(const ast::Statement& query, std::span<const std::string> column_names,
                           const BindingContext& context, RelationDescriptor& view);
-// Whether the column aliases of the function call `item` have PostgreSQL's meaning in the text that
-// state.view_recorder records. See aliases_rename_fields.
-bool has_new_aliases(const StatementState& state, const ast::FromItem& item);
 // Gives `relation` the columns of a query's result.
 void add_result_columns(std::span<const ResultColumn> columns, std::span<const std::string> names,
                         RelationDescriptor& relation);

@@ -189,6 +189,12 @@ DataType resolve_window_call(ExpressionBuilder& builder, WindowCall& call) {
   const bool is_shift = call.function == kLag || call.function == kLead;
   if (is_shift && arguments.size() == 3) {
     ExpressionList values = {arguments[0], arguments[2]};
+    // Unlike in COALESCE, an untyped value gets the domain of the other one.
+    for (const size_t index : {0, 1}) {
+      const DataType other_type = values[1 - index]->type;
+      if (values[index]->type.id == kUnknown && other_type.domain != kNone)
+        values[index] = builder.coerce(values[index], other_type);
+    }
     const DataType types[] = {values[0]->type, values[1]->type};
     if (find_common_type(types)) builder.unify_types(values, "lag or lead");
     arguments = {values[0], arguments[1], values[1]};

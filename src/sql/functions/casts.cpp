@@ -239,8 +239,34 @@ Value convert_composite(const Value& value, const Cast& cast, const FormatContex
   return record.build_array();
 }
 
+// A partition can have the columns of its ancestors in another order.
+Value convert_partition_row(const Value& value, const Cast& cast, const FormatContext& context) {
+  const std::span<const RecordField> sources = get_record_fields(cast.source.id);
+  const ArrayView fields = read_record(value, cast.source.id);
+  ArrayBuilder record;
+  for (const RecordField& target : get_record_fields(cast.target.id)) {
+    const auto source = std::ranges::find(sources, target.name, &RecordField::name);
+    record.append_element(apply_cast(find_cast(source->type, target.type, kImplicit).value(),
+                                     fields.get_element(source - sources.begin()), context));
+  }
+  return record.build_array();
+}
+
+std::optional<Conversion> find_ancestor_conversion(TypeId source, TypeId target) {
+  if (!is_composite_type(source) ||
+      std::ranges::count(get_composite_definition(source).ancestor_oids, get_type_oid(target)) == 0)
+    return std::nullopt;
+  const std::span<const RecordField> sources = get_record_fields(source);
+  for (const RecordField& field : get_record_fields(target)) {
+    const auto match = std::ranges::find(sources, field.name, &RecordField::name);
+    if (match == sources.end() || !find_cast(match->type, field.type, kImplicit))
+      return std::nullopt;
+  }
+  return Conversion{kImplicit, convert_partition_row};
+}
+
 std::optional<Conversion> find_composite_conversion(TypeId source, TypeId target) {
-  if (get_type_oid(source) != get_type_oid(target)) return std::nullopt;
+  if (get_type_oid(source) != get_type_oid(target)) return find_ancestor_conversion(source, target);
   const std::vector<RecordField>& sources = get_composite_definition(source).attributes;
   const std::vector<RecordField>& targets = get_composite_definition(target).attributes;
   for (size_t index = 0; index < std::min(sources.size(), targets.size()); ++index) {

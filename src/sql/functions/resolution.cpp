@@ -321,7 +321,12 @@ DataType select_common_type(std::span<const DataType> types, std::string_view co
     result = inherit_collation(result, type);
     if (type.domain != result.domain) result.domain = kNone;
   }
-  return result;
+  // An array of a domain is no domain. As it converts implicitly to and from the array of the base
+  // type, the first of these types remains.
+  const auto first = std::ranges::find(types, common, &DataType::id);
+  if (result.domain != kNone || first == types.end()) return result;
+  const TypeId array_domain = remove_outer_domain(*first).domain;
+  return array_domain == kNone ? result : inherit_collation(resolve_domain(array_domain), result);
 }
 
 std::optional<DataType> find_common_type(std::span<const DataType> types) {

@@ -72,7 +72,7 @@ enum class ExpressionKind : uint8_t {
   kArrayComparison,     // arguments[0] `text` ANY (arguments[1]); `integer` is 1 for ALL
   kArray,               // the elements
   kArraySubquery,       // `subquery`
-  kField,               // (arguments[0]).`text`, which is empty for *
+  kField,               // (arguments[0]).`text`, which is empty for *; see kVariableField
   kSubscript,  // container, bounds...; `text` has a subscript form for each pair of brackets
   kSubscriptAssignment,  // like kSubscript, then the value; in SET, the container is NULL
   kFieldAssignment,      // in SET: field `text` gets the value arguments[0]
@@ -141,6 +141,9 @@ struct AggregateClauses {
   bool is_within_group = false;
 };
 
+// Expression::integer of a kField that can only be a field, as in variable.field of PL/pgSQL.
+inline constexpr int32_t kVariableField = 1;
+
 struct TableName {
   // Empty if the name is not qualified.
   std::string schema;
@@ -152,6 +155,11 @@ struct TableName {
   bool is_function = false;
   // ONLY, which excludes the partitions.
   bool is_only = false;
+  // With `is_function`: the name follows a dot, and calls a function only if it is no column or
+  // field.
+  bool is_field = false;
+  // The name by which the statement refers to the relation, or the qualifier of a field.
+  std::string row_name{};
 };
 
 struct ColumnName {

@@ -191,8 +191,6 @@ struct CreateViewStatement {
   bool is_temporary = false;
   std::vector<Option> options;
   std::shared_ptr<const Statement> query;
-  // The SQL text of the whole statement.
-  std::string text;
 };
 
 // CREATE TABLE AS or SELECT INTO.
@@ -205,8 +203,6 @@ struct CreateTableAsStatement {
 
 struct CreateMaterializedViewStatement {
   CreateTableAsStatement table;
-  // As in CreateViewStatement.
-  std::string text;
 };
 
 struct RefreshStatement {

@@ -61,8 +61,10 @@ void attach_variable(ast::Expression& column, std::span<const ListCell> fields,
                         .position = column.position,
                         .integer = match->parameter_number,
                         .text = names.front()};
-  for (const std::string& name : std::span(names).subspan(match->name_count))
+  for (const std::string& name : std::span(names).subspan(match->name_count)) {
     value = {.kind = Kind::kField, .position = column.position, .text = name, .arguments = {value}};
+    if (match->conflict != VariableConflict::kUseColumn) value.integer = ast::kVariableField;
+  }
   if (column.kind == Kind::kColumn) {
     column.variable = std::make_shared<ast::VariableReference>(std::move(value), match->conflict);
   } else if (match->conflict == VariableConflict::kUseColumn) {
@@ -168,8 +170,13 @@ ast::Expression Converter::convert_expression(const void* node) {
       return convert_constant(cast_node<A_Const>(node));
     case T_ParamRef:
       return convert_parameter(cast_node<ParamRef>(node), resolver_);
-    case T_ColumnRef:
-      return convert_column(cast_node<ColumnRef>(node), resolver_);
+    case T_ColumnRef: {
+      ast::Expression column = convert_column(cast_node<ColumnRef>(node), resolver_);
+      if (column.kind == Kind::kColumn && !column.qualifier.empty() &&
+          (!column.variable || column.variable->value.integer != ast::kVariableField))
+        reference_field(column);
+      return column;
+    }
     case T_SetToDefault:
       return {.kind = Kind::kDefault, .position = cast_node<SetToDefault>(node).location + 1};
     case T_A_Expr:
@@ -362,6 +369,13 @@ ast::Expression Converter::convert_function(const FuncCall& node) {
 }
 
 // Adjacent subscripts form one node.
+void Converter::reference_field(const ast::Expression& selection) {
+  referenced_tables_.push_back({.name = selection.text,
+                                .is_function = true,
+                                .is_field = true,
+                                .row_name = selection.qualifier});
+}
+
 ast::Expression Converter::convert_indirection(ast::Expression operand, const List* indirection) {
   const DepthGuard guard(*this, list_length(indirection));
   bool is_in_subscript = false;
@@ -374,7 +388,10 @@ ast::Expression Converter::convert_indirection(ast::Expression operand, const Li
       operand = std::move(outer);
     }
     is_in_subscript = subscript != nullptr;
-    if (IsA(cell.ptr_value, String)) operand.text = get_string(cell);
+    if (IsA(cell.ptr_value, String)) {
+      operand.text = get_string(cell);
+      reference_field(operand);
+    }
     if (subscript == nullptr) continue;
     operand.text += subscript->is_slice ? static_cast<char>(ast::kSliceSubscript +
                                                             (subscript->lidx != nullptr ? 1 : 0) +

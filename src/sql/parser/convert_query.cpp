@@ -257,7 +257,10 @@ ast::FromItem Converter::convert_from_item(const Node* node) {
 
 // ONLY has no effect, because no table has descendants.
 ast::TableName Converter::reference_table(const RangeVar& table) {
-  return referenced_tables_.emplace_back(convert_table_name(table));
+  ast::TableName name = convert_table_name(table);
+  referenced_tables_.emplace_back(name).row_name =
+      table.alias != nullptr ? table.alias->aliasname : name.name;
+  return name;
 }
 
 void Converter::convert_insert_columns(const List* columns, OverridingKind overriding,

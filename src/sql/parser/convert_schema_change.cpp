@@ -327,8 +327,7 @@ Change SchemaChangeConverter::convert_change(const Node* node) {
       ast::CreateTableAsStatement statement = convert_table_as(*create.into, create.query);
       statement.definition.if_not_exists = create.if_not_exists;
       if (create.objtype == OBJECT_TABLE) return {{std::move(statement)}};
-      return {{ast::CreateMaterializedViewStatement{std::move(statement),
-                                                    std::string(converter_.source_)}}};
+      return {{ast::CreateMaterializedViewStatement{std::move(statement)}}};
     }
     case T_RefreshMatViewStmt:
       return {{convert_refresh(cast_node<RefreshMatViewStmt>(node))}};
@@ -348,8 +347,7 @@ ast::CreateViewStatement SchemaChangeConverter::convert_view(const ViewStmt& nod
                                      node.replace,
                                      node.view->relpersistence == 't',
                                      convert_options(node.options),
-                                     converter_.convert_nested_statement(node.query),
-                                     std::string(converter_.source_)};
+                                     converter_.convert_nested_statement(node.query)};
   if (!statement.query->is_plannable()) throw_unsupported("SELECT INTO in a view");
   return statement;
 }

@@ -143,6 +143,7 @@ class ExpressionFormatter {
       append_target("DELETE FROM ", *deletion);
       return append_row_selection(" USING ", *deletion);
     }
+    if (const auto* merge = std::get_if<ast::MergeStatement>(&node)) return append_merge(*merge);
     if (const auto* rejected = std::get_if<ast::RejectedStatement>(&node)) throw rejected->error;
     throw SqlError(SqlState::kFeatureNotSupported, "a utility statement is not supported here");
   }
@@ -237,8 +238,8 @@ class ExpressionFormatter {
     append_items(" RETURNING ", statement.returning);
   }
 
-  void append_insert(const ast::InsertStatement& insert) {
-    append_target("INSERT INTO ", insert);
+  // Appends the column list and OVERRIDING.
+  void append_insert_columns(const ast::InsertStatement& insert) {
     append_clause(" (", insert.columns, [&](const ast::ColumnName& column) {
       append_quoted(column.name, '"');
       if (column.part) append_assigned_part(*column.part);
@@ -247,6 +248,38 @@ class ExpressionFormatter {
            insert.overrides_system_value ? "OVERRIDING SYSTEM VALUE "
            : insert.overrides_user_value ? "OVERRIDING USER VALUE "
                                          : "");
+  }
+
+  void append_merge(const ast::MergeStatement& merge) {
+    append_target("MERGE INTO ", merge);
+    append(" USING ");
+    append_from(merge.source);
+    append(" ON ", merge.condition);
+    for (const ast::MergeClause& clause : merge.clauses) append_merge_clause(clause);
+  }
+
+  void append_merge_clause(const ast::MergeClause& clause) {
+    append(clause.is_matched ? " WHEN MATCHED" : " WHEN NOT MATCHED");
+    if (clause.condition) append(" AND ", *clause.condition);
+    switch (clause.action) {
+      case ast::MergeClause::Action::kNothing:
+        return append(" THEN DO NOTHING");
+      case ast::MergeClause::Action::kDelete:
+        return append(" THEN DELETE");
+      case ast::MergeClause::Action::kUpdate:
+        append(" THEN UPDATE");
+        return append_assignments(clause.assignments);
+      case ast::MergeClause::Action::kInsert:
+        append(" THEN INSERT");
+        append_insert_columns(clause.insert);
+        return clause.values.empty() ? append("DEFAULT VALUES")
+                                     : append_list("VALUES (", clause.values);
+    }
+  }
+
+  void append_insert(const ast::InsertStatement& insert) {
+    append_target("INSERT INTO ", insert);
+    append_insert_columns(insert);
     insert.source ? append_query(*insert.source) : append("DEFAULT VALUES");
     if (insert.on_conflict) append_conflict_clause(*insert.on_conflict);
     append_items(" RETURNING ", insert.returning);
@@ -432,7 +465,8 @@ class ExpressionFormatter {
       ast::FromItem changed = item;
       hooks_->change_function(changed);
       // Other hooks identify the nodes of the call by their addresses.
-      return append_unchanged_from(changed, &item);
+      return append_unchanged_from(
+          changed, std::holds_alternative<ast::Expression>(changed.source) ? &item : nullptr);
     }
     if (hooks_ == nullptr || !hooks_->change_table ||
         !std::holds_alternative<ast::TableName>(item.source)) {

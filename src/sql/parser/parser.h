@@ -49,11 +49,12 @@ struct FormatHooks {
   std::function<std::string(const ast::Join&)> format_join_outputs{};
   // Returns the text that replaces an output and its alias, or an empty string to keep them.
   std::function<std::string(const ast::SelectItem&)> replace_item{};
-  // Changes a copy of each FROM item whose source is an Expression.
+  // Changes a copy of each FROM item whose source is an Expression. The source can change only to
+  // another kind.
   std::function<void(ast::FromItem&)> change_function{};
   // Returns the text that replaces the name of a called function.
   std::function<std::string(const ast::Expression&)> replace_function_name{};
-  // Changes a copy of the table of INSERT, UPDATE or DELETE.
+  // Changes a copy of the table of INSERT, UPDATE, DELETE or MERGE.
   std::function<void(ast::TableName&)> change_target{};
   // Returns the USING list that replaces NATURAL, or null to keep it.
   std::function<const std::vector<std::string>*(const ast::Join&)> find_natural_columns{};

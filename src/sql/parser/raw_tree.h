@@ -135,6 +135,8 @@ class Converter {
   ast::DeleteStatement convert_delete(const DeleteStmt& node);
   void convert_insert_columns(const List* columns, OverridingKind overriding,
                               ast::InsertStatement& insert);
+  // `selection` is a qualified kColumn or a kField.
+  void reference_field(const ast::Expression& selection);
   ast::MergeStatement convert_merge(const MergeStmt& node);
   ast::MergeClause convert_merge_clause(const MergeWhenClause& node);
   std::shared_ptr<const ast::SelectStatement> convert_nested_select(const Node* node);

@@ -226,6 +226,10 @@ bool mentions_whole_row(std::string_view text) {
                             &Placeholder::kind) > 0;
 }
 
+bool mentions_function(std::string_view text) {
+  return std::ranges::count(list_placeholders(text), Kind::kFunction, &Placeholder::kind) > 0;
+}
+
 bool mentions_object(std::string_view text, uint32_t oid) {
   return std::ranges::any_of(list_placeholders(text), [&](const Placeholder& placeholder) {
     return placeholder.has_oid() && placeholder.id == oid;

@@ -84,6 +84,7 @@ inline bool has_function_qualifier(const RelationDescriptor& routine, std::strin
 bool mentions_column(std::string_view text, uint32_t column_index);
 // Whether the stored expression `text` uses its table's row as one value.
 bool mentions_whole_row(std::string_view text);
+bool mentions_function(std::string_view text);
 bool mentions_object(std::string_view text, uint32_t oid);
 
 // Returns all of `owner` that binding its stored expression `text` can read. It lacks the functions

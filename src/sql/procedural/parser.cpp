@@ -87,8 +87,10 @@ ast::Statement parse_embedded_sql(const EmbeddedSql& sql, const VariableResolver
     throw SqlError(SqlState::kSyntaxError, R"("{}" is not one statement)", sql.text);
   statements[0].owner = sql.owner;
   // The owner has its types, so the caller needs no privilege on their schemas.
-  if (sql.owner)
-    std::erase_if(statements[0].referenced_tables, std::mem_fn(&ast::TableName::is_type));
+  if (sql.owner) {
+    std::erase_if(statements[0].referenced_tables,
+                  [](const ast::TableName& name) { return name.is_type || name.is_field; });
+  }
   return std::move(statements[0]);
 }
 

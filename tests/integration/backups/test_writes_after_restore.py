@@ -50,9 +50,9 @@ def test_restore_keeps_names_of_expanded_row(check_restored_writes, copy_databas
     definitions = """
         CREATE TABLE items (id int, name text); INSERT INTO items VALUES (1, 'a');
         CREATE VIEW new_view AS SELECT key FROM (SELECT (item).* FROM items item (key)) AS rows;
-        SET check_function_bodies = off; SET row_security = off;
+        SET tessera.legacy_dump = '0.6';
         CREATE VIEW old_view AS SELECT id FROM (SELECT (item).* FROM items item (key)) AS rows;
-        RESET check_function_bodies;
+        RESET tessera.legacy_dump;
         SELECT 'CREATE VIEW copied_view AS' || pg_get_viewdef('old_view') \\gexec"""
     script = """
         ALTER TABLE items RENAME id TO number;

@@ -283,7 +283,7 @@ def test_aliased_rows_keep_meaning_in_dump(database, get_module_cluster):
         CREATE TABLE items AS SELECT 1 AS id;
         CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE public.items';
         {definitions.format("new")}
-        SET check_function_bodies = off; SET row_security = off;
+        SET tessera.legacy_dump = '0.6';
         {definitions.format("old")}""")
     query = "TABLE old_view; SELECT old_body(); TABLE new_view; SELECT new_body()"
     expected = ['{"number": 1}'] * 2 + ['{"id": 1}'] * 2
@@ -323,7 +323,7 @@ def test_alias_renames_field_in_dump_of_postgres(database, postgres):
 
 
 def test_unchecked_definitions_ignore_aliases(check_sql_case):
-    """SQL-1: check_function_bodies alone does not give aliases their former meaning."""
+    """SQL-1: the settings of pg_dump do not give aliases their former meaning."""
     check_sql_case()
 
 
@@ -333,7 +333,7 @@ def test_dumped_view_expands_two_rows_of_one_subquery(database):
         """
         CREATE TABLE items AS SELECT 1 AS id;
         CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE items';
-        SET check_function_bodies = off; SET row_security = off;
+        SET tessera.legacy_dump = '0.6';
         CREATE VIEW expansions AS SELECT a, b FROM (
             SELECT (s.x).*, (s.y).* FROM (SELECT x, y FROM list_items() x (a), list_items() y (b)) s
         ) q;
@@ -365,7 +365,7 @@ def test_dumped_view_expands_rows_with_two_alias_lists(database):
         """
         CREATE TABLE items AS SELECT 1 AS id;
         CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
-        SET check_function_bodies = off; SET row_security = off;
+        SET tessera.legacy_dump = '0.6';
         CREATE VIEW expansions AS
             SELECT a FROM (SELECT (s.r).* FROM (SELECT r FROM list_items() r (a)) s) q UNION ALL
             SELECT b FROM (SELECT (s.r).* FROM (SELECT r FROM list_items() r (b)) s) q;

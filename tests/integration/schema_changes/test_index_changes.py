@@ -84,8 +84,7 @@ def test_printed_branches_keep_domain(check_sql_case):
     check_sql_case()
 
 
-@known_bug
-def test_mixed_branches_lose_domain(check_sql_case):
+def test_mixed_branches_keep_domain(check_sql_case):
     """SQL-1: an array of a domain stays one beside an array of its base type."""
     check_sql_case()
 

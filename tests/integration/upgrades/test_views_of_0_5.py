@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from harness.programs import run_tessera
+from harness.programs import run_program, run_tessera
 from harness.promises import check_equal, check_promise, known_bug
 
 RELEASE_0_5_BINARY = os.environ.get("TESSERA_0_5")
@@ -111,7 +111,7 @@ def test_backup_of_0_5_calls_other_overload(start_cluster, tmp_path):
 
 
 def test_dumped_query_combines_lsn_with_text(database):
-    """UPG-1, BAK-2: the views and bodies in a dump of 0.5 load, but a new one is refused."""
+    """UPG-1, BAK-2: the views and bodies in a dump of 0.5 load, and so does their next dump."""
     definitions = """
         CREATE VIEW slots AS
           SELECT coalesce(lsn, 'none') AS a, coalesce(lsn, current_user::text) <> '' AS b,
@@ -125,11 +125,14 @@ def test_dumped_query_combines_lsn_with_text(database):
           SELECT 'none' UNION SELECT restart_lsn FROM pg_replication_slots WHERE false;
         CREATE FUNCTION get_lsn() RETURNS text RETURN
           (SELECT coalesce(min(restart_lsn), 'none') FROM pg_replication_slots WHERE false);"""
-    assert database.run_script(definitions, check=False).count("ERROR") == 3
-    database.run_script("SET check_function_bodies = off;" + definitions, check=False)
-    output = database.run_script(
-        "TABLE slots ORDER BY a; TABLE positions; SELECT get_lsn()", check=False)
-    check_equal(output.splitlines(), ["F/0|t|F/0|idle|t", "none||||", "none", "none"])
+    output = database.run_script("SET check_function_bodies = off;" + definitions, check=False)
+    assert output.count("ERROR") == 3
+    database.run_script(LEGACY_SETTINGS + definitions)
+    copy = database.create_database()
+    copy.run_script(run_program("pg_dump", environment=database.get_tool_environment()).stdout)
+    for target in (database, copy):
+        output = target.run_script("TABLE slots ORDER BY a; TABLE positions; SELECT get_lsn()")
+        check_equal(output.splitlines(), ["F/0|t|F/0|idle|t", "none||||", "none", "none"])
 
 
 @pytest.mark.exclusive

@@ -91,7 +91,7 @@ Manifest BackupDirectory::read_manifest() const {
     auto manifest = json["contents"].get<Manifest>();
     manifest.has_old_scripts = json["format_version"] == 1;
     manifest.has_users_text = json["format_version"] <= 2;
-    manifest.is_legacy_dump = json["format_version"] <= 3;
+    manifest.dump_release = json["format_version"] <= 3 ? "0.5" : "0.8";
     return manifest;
   } catch (const nlohmann::json::exception& error) {
     throw_damage_error(path, error.what());

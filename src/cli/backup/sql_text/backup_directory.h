@@ -51,8 +51,8 @@ struct Manifest {
   bool has_old_scripts = false;
   // The scripts are from release 0.4 or earlier, which dumped bodies and calls as users wrote them.
   bool has_users_text = false;
-  // The scripts are from release 0.5 or earlier, and need the setting tessera.legacy_dump.
-  bool is_legacy_dump = false;
+  // The value of tessera.legacy_dump that the scripts need.
+  std::string dump_release{};
 
   [[nodiscard]] std::vector<BackupFile> list_files() const;
 };

@@ -40,9 +40,9 @@ bool must_follow_rows(const ScriptStatement& statement) {
          statement.text.starts_with("CREATE CONSTRAINT TRIGGER ");
 }
 
-// As in pg_dump's own script, (alias).* then has the meaning that it had in the dumped view.
-void enable_dump_syntax(SqlConnection& connection) {
-  connection.run_query("SET LOCAL check_function_bodies = off; SET LOCAL row_security = off");
+// As in pg_dump's own script, a body can then name objects that follow it.
+void disable_body_checks(SqlConnection& connection) {
+  connection.run_query("SET LOCAL check_function_bodies = off");
 }
 
 // As in an upgrade, the settings of a routine's owner represent those of its callers.
@@ -68,7 +68,7 @@ void apply_owner_settings(SqlConnection& connection, const std::string& owner,
 // With `replaces_stub`, the result of make_routine_stub has run.
 void create_routine(SqlConnection& connection, const ScriptStatement& statement,
                     bool sets_search_path, bool replaces_stub = false) {
-  enable_dump_syntax(connection);
+  disable_body_checks(connection);
   const TokenList tokens(statement.text);
   const std::string search_path =
       sets_search_path ? fmt::format("{}, public", tokens.get_token(2)) : "";
@@ -102,7 +102,6 @@ void replace_routine_stub(SqlConnection& connection, const ScriptStatement& stat
 // creates one with the same columns, which only a call with `can_replace` replaces.
 void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& statement,
                               bool can_replace) {
-  enable_dump_syntax(connection);
   const TokenList tokens(statement.text);
   const size_t end = tokens.get_count();
   const std::string name = tokens.get_text(2, tokens.find_token(0, end, {"WITH", "AS", "("}));
@@ -119,7 +118,7 @@ void create_view_in_two_steps(SqlConnection& connection, const ScriptStatement& 
 std::optional<QueryError> DefinitionLoader::try_transaction(
     absl::FunctionRef<void(SqlConnection&)> run_statements) {
   return session_.try_transaction([&](SqlConnection& connection) {
-    if (is_legacy_dump_) connection.run_query("SET LOCAL tessera.legacy_dump = on");
+    connection.run_query("SET LOCAL tessera.legacy_dump = " + quote_literal(dump_release_));
     run_statements(connection);
   });
 }
@@ -132,7 +131,6 @@ std::optional<QueryError> DefinitionLoader::try_statement(const ScriptStatement&
     if (!statement.grantor.empty()) return run_as_grantor(connection, statement);
     if (is_routine_definition(statement))
       return create_routine(connection, statement, /*sets_search_path=*/false);
-    if (is_view_definition(statement)) enable_dump_syntax(connection);
     connection.run_single_statement(statement.text);
   });
   if (!error) return error;
@@ -183,7 +181,7 @@ bool DefinitionLoader::create_recursive_routines() {
   while (!stubs.empty()) {
     size_t last_index = 0;
     const auto error = try_transaction([&](SqlConnection& connection) {
-      enable_dump_syntax(connection);
+      disable_body_checks(connection);
       for (const auto& [index, stub] : stubs) {
         last_index = index;
         connection.run_single_statement(stub.text);

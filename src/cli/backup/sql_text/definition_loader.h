@@ -9,13 +9,13 @@ namespace tessera::backup {
 // does not stop the others, and runs again in finish_statements, since it can need a later one.
 class DefinitionLoader {
  public:
-  // See Manifest::is_legacy_dump.
+  // See Manifest::dump_release.
   DefinitionLoader(const std::string& database_name, FailureLog& failures,
-                   bool is_legacy_dump = false)
+                   std::string dump_release = "off")
       : database_name_(database_name),
         session_(database_name),
         failures_(failures),
-        is_legacy_dump_(is_legacy_dump) {}
+        dump_release_(std::move(dump_release)) {}
 
   // Postpones a foreign key or a separate check, which must follow the rows.
   void run_statement(ScriptStatement statement);
@@ -51,7 +51,7 @@ class DefinitionLoader {
   std::string database_name_;
   RestoreSession session_;
   FailureLog& failures_;
-  bool is_legacy_dump_;
+  std::string dump_release_;
   std::vector<PendingStatement> pending_;
   // A view may now read itself, after which nothing else can be defined on it.
   bool is_finishing_ = false;

@@ -135,7 +135,7 @@ void restore_text_backup(const BackupOptions& options) {
     roles.finish_statements();
     for (const DatabaseBackup& database : manifest.databases) {
       create_missing_database(database.name, first_database);
-      DefinitionLoader definitions(database.name, failures, manifest.is_legacy_dump);
+      DefinitionLoader definitions(database.name, failures, manifest.dump_release);
       for (ScriptStatement& statement : read_script(database.definitions))
         definitions.run_statement(std::move(statement));
       definitions.retry_statements();

@@ -12,17 +12,12 @@ inline bool is_restore_session(const SessionSettings& settings) {
          settings.get_setting("check_function_bodies") == "off";
 }
 
-// Returns nothing unless the view or unquoted body with the SQL `text` comes from a dump or a
-// backup. Other scripts can also turn check_function_bodies off, but lack the other settings of
-// pg_dump.
-inline std::optional<DumpedDefinition> detect_dumped_definition(const SessionSettings& settings,
-                                                                std::string_view text) {
-  if (!is_restore_session(settings)) return std::nullopt;
-  if (settings.get_setting("tessera.legacy_dump") == "on")
-    return DumpedDefinition{.lacks_field_domains = true};
-  if (settings.get_setting("row_security") == "on" && !settings.get_values().search_path.empty())
-    return std::nullopt;
-  return DumpedDefinition{.text = text};
+// Returns nothing unless tessera.legacy_dump names the earlier release that has printed the views
+// and unquoted bodies that the session defines.
+inline std::optional<DumpedDefinition> find_dumped_definition(const SessionSettings& settings) {
+  const std::string release = settings.get_setting("tessera.legacy_dump");
+  if (release == "off") return std::nullopt;
+  return DumpedDefinition{.lacks_field_domains = release == "on" || release <= "0.5"};
 }
 
 // Whether the COPY FROM `statement` loads a backup or a dump, and so accepts whatever a table can

@@ -35,9 +35,7 @@ Task<bool> run_on_record_shards(SessionContext& session, std::string_view text,
 }  // namespace
 
 bool is_generated_by_function(const ColumnDescriptor& column) {
-  return column.is_generated &&
-         std::ranges::count(list_placeholders(column.default_expression),
-                            Placeholder::Kind::kFunction, &Placeholder::kind) > 0;
+  return column.is_generated && mentions_function(column.default_expression);
 }
 
 Task<> record_dropped_expressions(SessionContext& session, const RelationDescriptor& table,

@@ -112,8 +112,7 @@ Task<> insert_view(SessionContext& session, const ast::CreateMaterializedViewSta
   std::vector<std::string> column_names;
   for (const ast::ColumnDefinition& column : table.columns)
     column_names.push_back(column.name.name);
-  co_await bind_view_query(session, *statement.table.query, statement.text, column_names, sources,
-                           view);
+  co_await bind_view_query(session, *statement.table.query, column_names, sources, view);
   std::get<ViewDefinition>(view.definition).is_materialized = true;
   apply_relation_options(table.options, /*is_reset=*/false, view);
   parse_row_expiry(view);

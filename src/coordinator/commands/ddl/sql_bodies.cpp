@@ -54,13 +54,10 @@ Task<DescriptorPtr> bind_unquoted_body(SessionContext& session, DescriptorPtr en
   RelationDescriptor bound = *entry;
   // As in PostgreSQL, a dump loads although the result's row type has gained a column.
   const bool checks_result = session.settings.get_setting("check_function_bodies") != "off";
-  const bool is_restore = is_restore_session(session.settings);
-  const auto dumped_definition =
-      detect_dumped_definition(session.settings, entry->get_routine().body);
+  const auto dumped_definition = find_dumped_definition(session.settings);
   const auto bind_body = [&](BindingContext context) {
     // A trigger can create a routine.
     context.transition_tables = {};
-    context.is_restore = is_restore;
     context.dumped_definition = dumped_definition;
     const std::vector<ResultColumn> columns = bind_routine_body(context, bound);
     if (checks_result) validate_result_columns(*entry, columns);

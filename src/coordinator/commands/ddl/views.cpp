@@ -86,15 +86,13 @@ Task<QuerySources> lock_query_sources(SessionContext& session,
   co_return sources;
 }
 
-Task<> bind_view_query(SessionContext& session, const ast::Statement& query, std::string_view text,
+Task<> bind_view_query(SessionContext& session, const ast::Statement& query,
                        std::span<const std::string> column_names, const QuerySources& sources,
                        RelationDescriptor& view) {
-  const bool is_restore = is_restore_session(session.settings);
-  const auto dumped_definition = detect_dumped_definition(session.settings, text);
+  const auto dumped_definition = find_dumped_definition(session.settings);
   co_await run_unauthorized_binding(
       session,
       [&](BindingContext context) {
-        context.is_restore = is_restore;
         context.dumped_definition = dumped_definition;
         // The view stores its query as text, and none of its columns is a record.
         RecordTypeReferences record_types;
@@ -111,8 +109,7 @@ Task<> create_view(SessionContext& session, const ast::CreateViewStatement& stat
   const bool is_temporary = statement.is_temporary || sources.has_temporary_relation;
   RelationDescriptor view = co_await prepare_relation(session, statement.view, RelationKind::kView,
                                                       is_temporary ? 't' : 'p');
-  co_await bind_view_query(session, *statement.query, statement.text, statement.column_names,
-                           sources, view);
+  co_await bind_view_query(session, *statement.query, statement.column_names, sources, view);
   apply_relation_options(statement.options, /*is_reset=*/false, view);
   if (is_temporary && !statement.is_temporary) {
     session.send_notice(

@@ -17,7 +17,7 @@ struct QuerySources {
 Task<QuerySources> lock_query_sources(SessionContext& session,
                                       std::span<const ast::TableName> names);
 // Sets the columns and the definition of `view`. `text` is the whole CREATE statement.
-Task<> bind_view_query(SessionContext& session, const ast::Statement& query, std::string_view text,
+Task<> bind_view_query(SessionContext& session, const ast::Statement& query,
                        std::span<const std::string> column_names, const QuerySources& sources,
                        RelationDescriptor& view);
 

@@ -137,7 +137,9 @@ class QueryPrinter {
     auto& name = std::get<ast::TableName>(item.source);
     const ViewSource* source = find_source(name.schema, name.name);
     if (source == nullptr) return;
+    const bool is_only = name.is_only;
     name = make_table_name(get_current_name(*source));
+    name.is_only = is_only;
     if (item.alias.empty()) item.alias = choose_alias(*source);
     item.column_aliases = compute_column_aliases(*source, item.column_aliases);
   }
@@ -232,8 +234,9 @@ std::string hide_added_columns(const CatalogReader& catalog, const BindingContex
     if (!uses_added_column) return;
     if (item.alias.empty()) item.alias = name.name;
     item.column_aliases.resize(std::min(item.column_aliases.size(), visible_names.size()));
-    item.source = std::make_shared<const ast::SelectStatement>(parse_query_text(fmt::format(
-        "SELECT {} FROM {}", fmt::join(visible_names, ", "), format_qualified_name(name))));
+    item.source = std::make_shared<const ast::SelectStatement>(parse_query_text(
+        fmt::format("SELECT {} FROM {}{}", fmt::join(visible_names, ", "),
+                    table_name.is_only ? "ONLY " : "", format_qualified_name(name))));
     is_in_new_subquery = true;
   };
   return format_statement(query, {.change_table = add_subquery});

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/routines/session_functions.h"
+#include "sql/binder/binder.h"
 #include "sql/functions/registry.h"
 #include "sql/plan/plan_traversal.h"
 
@@ -37,15 +38,20 @@ class TriggerAnalyzer {
     return routine_.variables[index].origin == Variable::Origin::kTrigger;
   }
 
+  bool add_name(const ast::TableName& name) {
+    if (!name.is_function) return name.is_type;
+    if (name.is_field && !name.row_name.empty() &&
+        std::ranges::count(routine_.variables, name.row_name, &Variable::name) > 0)
+      return true;
+    if (name.schema.empty()) result_.unqualified_function_names.insert(name.name);
+    if (name.is_field && !is_builtin_function_name(get_session_functions(), name.name)) return true;
+    return (name.schema.empty() || name.schema == "pg_catalog") &&
+           is_builtin_without_effects(name.name);
+  }
+
   bool add_expression(const EmbeddedSql& sql) {
     return std::ranges::all_of(parse_embedded_sql(sql).referenced_tables,
-                               [&](const ast::TableName& name) {
-                                 if (!name.is_function) return name.is_type;
-                                 if (name.schema.empty())
-                                   result_.unqualified_function_names.insert(name.name);
-                                 return (name.schema.empty() || name.schema == "pg_catalog") &&
-                                        is_builtin_without_effects(name.name);
-                               });
+                               [&](const ast::TableName& name) { return add_name(name); });
   }
 
   bool add_assignment(const Assignment& assignment) {

@@ -251,7 +251,6 @@ DescriptorPtr bind_legacy_body(SessionContext& session, std::span<const Descript
     // A function with the name of a built-in one has no schema in the text.
     schemas.insert(schemas.end(), {routine.schema, "public"});
     context.search_path = schemas;
-    context.is_restore = true;
     context.dumped_definition.emplace();
     bind_routine_body(context, bound);
     resolve_literals(entries, bound, schemas);

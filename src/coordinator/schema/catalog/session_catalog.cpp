@@ -23,6 +23,21 @@ bool has_stored_queries(const DescriptorPtr& entry) {
   return entry->kind == RelationKind::kView || entry->has_row_security;
 }
 
+// Whether the qualifier of `field` stands only for relations among `tables` that have that column.
+bool is_table_column(const ast::TableName& field, std::span<const ast::TableName> names,
+                     std::span<const DescriptorPtr> tables) {
+  bool has_column = false;
+  for (const ast::TableName& name : names) {
+    if (name.is_field || field.row_name.empty() || name.row_name != field.row_name) continue;
+    has_column = std::ranges::any_of(tables, [&](const DescriptorPtr& table) {
+      return table->name == name.name && table->kind != RelationKind::kRoutine &&
+             table->find_column(field.name);
+    });
+    if (!has_column) break;
+  }
+  return has_column;
+}
+
 }  // namespace
 
 DescriptorPtr make_queryable(const DescriptorPtr& entry) {
@@ -364,6 +379,7 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
   std::set<uint32_t> visited_oids;
   std::set<std::pair<std::string_view, std::string_view>> visited_functions;
   for (const ast::TableName& name : names) {
+    if (name.is_field) continue;
     if (name.is_function) {
       if (source == Source::kCache && !can_name_stored_function(name)) continue;
       if (!visited_functions.emplace(name.schema, name.name).second) continue;
@@ -394,6 +410,16 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
     if (descriptor && visited_oids.insert(descriptor->oid).second)
       descriptors.push_back(std::move(descriptor));
   }
+  for (const ast::TableName& name : names) {
+    if (!name.is_field || (source == Source::kCache && !has_cached_overloads(name.name)) ||
+        is_table_column(name, names, descriptors) ||
+        !visited_functions.emplace(name.schema, name.name).second)
+      continue;
+    for (DescriptorPtr& routine : co_await find_routines(name, source)) {
+      ++unchecked_lookup_count_;
+      if (visited_oids.insert(routine->oid).second) descriptors.push_back(std::move(routine));
+    }
+  }
   if (std::ranges::any_of(descriptors, has_stored_queries))
     co_await add_view_sources(descriptors, source);
   co_return descriptors;
@@ -409,11 +435,16 @@ bool SessionCatalog::can_name_stored_function(const ast::TableName& name) const 
   }();
   if (!is_builtin_function_name({}, name.name) && !kSessionFunctionNames.contains(name.name))
     return true;
+  // See reject_builtin_override.
+  return (std::ranges::count(get_search_path(), "pg_catalog") > 0 &&
+          settings_.get_values().search_path.front() != "pg_catalog") ||
+         has_cached_overloads(name.name);
+}
+
+bool SessionCatalog::has_cached_overloads(const std::string& name) const {
   return std::ranges::any_of(get_search_path(), [&](const std::string& schema) {
-    // See reject_builtin_override.
-    if (schema == "pg_catalog" && schema != settings_.get_values().search_path.front()) return true;
-    const auto* cached = get_loop().descriptor_cache.find_entry(
-        make_overload_key(database_oid_, {schema, name.name}));
+    const auto* cached =
+        get_loop().descriptor_cache.find_entry(make_overload_key(database_oid_, {schema, name}));
     return cached != nullptr && !cached->overload_oids.empty();
   });
 }
@@ -517,8 +548,19 @@ Task<DescriptorPtr> SessionCatalog::lock_for_reading(DescriptorPtr table) {
 }
 
 Task<> SessionCatalog::lock_definition_types(std::span<const ast::TableName> names) {
+  if (std::ranges::any_of(names, &ast::TableName::is_field)) {
+    // Only the relations among `names` tell a function in field notation from a column.
+    for (const DescriptorPtr& entry : co_await find_tables(names, Source::kCatalog)) {
+      const auto is_called = [&](const ast::TableName& name) {
+        return name.is_field && name.name == entry->name;
+      };
+      if (entry->kind == RelationKind::kRoutine && std::ranges::any_of(names, is_called))
+        definition_types_.push_back(
+            co_await lock_entry(get_oid_key(*entry), EntryLock::kReference));
+    }
+  }
   for (const ast::TableName& name : names) {
-    if (!name.is_type && !name.is_function) continue;
+    if (name.is_field || (!name.is_type && !name.is_function)) continue;
     const std::vector<DescriptorPtr> types = co_await find_tables({&name, 1}, Source::kCatalog);
     for (const DescriptorPtr& entry : types)
       definition_types_.push_back(co_await lock_entry(get_oid_key(*entry), EntryLock::kReference));

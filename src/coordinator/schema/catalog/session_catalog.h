@@ -176,6 +176,8 @@ class SessionCatalog : public CatalogStore {
   // False for a built-in name of which no overload is cached, so that most statements do not depend
   // on the catalog's shard. A call that no built-in function accepts is resolved with kCatalog.
   [[nodiscard]] bool can_name_stored_function(const ast::TableName& name) const;
+  // Whether the cache has a function `name` in the search path.
+  [[nodiscard]] bool has_cached_overloads(const std::string& name) const;
   // Returns the first type, or the first relation, that is called `name` in its schemas.
   Task<DescriptorPtr> search_schemas(const ast::TableName& name, bool is_type, Source source);
   // Returns the time since which the "$user" schema must be known not to exist, for an unqualified

@@ -1,0 +1,53 @@
+-- row.function and (value).function are calls, unless a column or a field has the name.
+SET client_min_messages = warning;
+CREATE SCHEMA notation;
+SET search_path = notation, public;
+CREATE TABLE sellers (id int PRIMARY KEY, name text, shadowed text);
+SELECT create_distributed_table('sellers', 'id') \g /dev/null
+CREATE TABLE shops (id int, label text);
+INSERT INTO sellers VALUES (1, 'first', 'column'), (2, 'second', NULL);
+INSERT INTO shops VALUES (1, 'shop'), (3, 'other');
+SELECT sellers.label FROM sellers;
+CREATE FUNCTION label(seller sellers) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper(seller.name)';
+CREATE FUNCTION shadowed(sellers) RETURNS text LANGUAGE sql AS $$SELECT 'function'$$;
+CREATE FUNCTION repeated(seller sellers, count int DEFAULT 2) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT seller.id FROM generate_series(1, count); END';
+CREATE FUNCTION doubled(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1 || $1';
+SELECT sellers.label, sellers.shadowed, (sellers).label, notation.sellers.label FROM sellers ORDER BY sellers.label DESC;
+SELECT s.label, shops.label FROM shops LEFT JOIN sellers s USING (id) ORDER BY id;
+SELECT s.repeated FROM sellers s WHERE s.label = 'FIRST';
+SELECT s.label, count(*) FROM sellers s GROUP BY s.label ORDER BY 1;
+SELECT (SELECT s.label) FROM sellers s ORDER BY 1;
+SELECT s.to_jsonb, (s.label).doubled.lower.length, (name).upper FROM sellers s ORDER BY id;
+SELECT s.count FROM sellers s;
+SELECT (q.s).label FROM (SELECT s FROM sellers s) q ORDER BY 1;
+SELECT n.abs FROM generate_series(-1, -1) n;
+UPDATE sellers s SET shadowed = s.label WHERE id = 2 RETURNING s.label, shadowed;
+INSERT INTO sellers VALUES (2, 'new') ON CONFLICT (id) DO UPDATE SET shadowed = excluded.label RETURNING shadowed;
+SELECT s.missing FROM sellers s;
+SELECT s.doubled FROM sellers s;
+SELECT s.text FROM sellers s;
+SELECT s.width FROM sellers s;
+SELECT (id).missing FROM sellers;
+-- Definitions depend on the function.
+CREATE VIEW labels AS SELECT s.label, (s.label).doubled, s.id FROM sellers s;
+CREATE FUNCTION get_label(seller sellers) RETURNS text RETURN seller.label || (seller).label;
+CREATE FUNCTION get_quoted_label(seller sellers) RETURNS text LANGUAGE sql AS 'SELECT seller.label';
+CREATE FUNCTION get_record_label(seller sellers) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN seller.label; END';
+SELECT s.get_label, s.get_quoted_label FROM sellers s ORDER BY 1;
+SELECT s.get_record_label FROM sellers s;
+ALTER TABLE sellers ADD CHECK (sellers.label <> 'BAD' AND (name).doubled <> 'xx');
+DROP FUNCTION label;
+ALTER FUNCTION label RENAME TO caption;
+ALTER TABLE sellers ADD label int;
+SELECT * FROM labels ORDER BY id;
+SELECT s.get_label FROM sellers s ORDER BY 1;
+INSERT INTO sellers VALUES (4, 'bad');
+INSERT INTO sellers VALUES (4, 'x');
+-- A function-style cast.
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+CREATE VIEW positive_ids AS SELECT positive(id) FROM sellers;
+CREATE FUNCTION to_positive(int) RETURNS int RETURN positive($1);
+ALTER DOMAIN positive RENAME TO natural_number;
+SELECT *, pg_typeof(positive) FROM positive_ids ORDER BY 1;
+SELECT to_positive(0);
+DROP SCHEMA notation CASCADE;

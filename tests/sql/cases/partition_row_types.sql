@@ -1,0 +1,56 @@
+-- The row of a partition converts implicitly to the row types of its ancestors.
+SET client_min_messages = warning;
+CREATE SCHEMA partition_rows;
+SET search_path = partition_rows, public;
+CREATE TABLE orders (id int, year int, note text, cents int) PARTITION BY LIST (year);
+SELECT create_distributed_table('orders', 'id') \g /dev/null
+CREATE TABLE recent PARTITION OF orders FOR VALUES IN (2025, 2026) PARTITION BY LIST (year);
+CREATE TABLE latest PARTITION OF recent FOR VALUES IN (2026);
+CREATE TABLE earlier PARTITION OF orders FOR VALUES IN (2024);
+ALTER TABLE orders DROP note;
+INSERT INTO orders VALUES (1, 2026, 250), (2, 2024, 70);
+CREATE FUNCTION compute_fee(sale orders) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT sale.cents / 10';
+CREATE FUNCTION get_year(sale recent) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN sale.year; END';
+SELECT compute_fee(latest), get_year(latest), latest.compute_fee, latest::orders, pg_typeof(latest::recent) FROM latest;
+SELECT get_year(earlier) FROM earlier;
+SELECT get_year(orders) FROM orders;
+SELECT earlier::recent FROM earlier;
+SELECT orders::latest FROM orders;
+SELECT n, compute_fee(l), l::orders IS NULL FROM (VALUES (1), (2)) v (n) LEFT JOIN latest l ON id = n ORDER BY n;
+SELECT pg_typeof(coalesce(l, o)), ARRAY[o, l] FROM latest l, orders o ORDER BY o.id;
+SELECT l FROM latest l UNION ALL SELECT o FROM orders o ORDER BY 1;
+SELECT compute_fee(NULL::latest), compute_fee('(3,2026,90)'::latest);
+CREATE TABLE history (sale orders);
+INSERT INTO history SELECT l FROM latest l RETURNING *;
+-- An exact match is preferred, and two ancestors are ambiguous.
+CREATE FUNCTION describe_row(orders) RETURNS text LANGUAGE sql AS $$SELECT 'orders'$$;
+CREATE FUNCTION describe_row(recent) RETURNS text LANGUAGE sql AS $$SELECT 'recent'$$;
+SELECT describe_row(r) FROM recent r;
+SELECT describe_row(e) FROM earlier e;
+SELECT describe_row(l) FROM latest l;
+CREATE VIEW fees AS SELECT compute_fee(l) FROM latest l;
+CREATE FUNCTION get_fee() RETURNS int RETURN (SELECT compute_fee(l) FROM latest l);
+SELECT *, get_fee() FROM fees;
+CREATE FUNCTION add_fee() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.cents := NEW.cents + compute_fee(NEW); RETURN NEW; END';
+CREATE TRIGGER add_fee BEFORE INSERT ON latest FOR EACH ROW EXECUTE FUNCTION add_fee();
+INSERT INTO orders VALUES (3, 2026, 100) RETURNING cents;
+INSERT INTO latest VALUES (4, 2026, 200) RETURNING cents, compute_fee(latest);
+DO $$ DECLARE sale latest; BEGIN SELECT * INTO sale FROM latest WHERE id = 1; INSERT INTO history VALUES (sale); ASSERT compute_fee(sale) = 25; END $$;
+SELECT * FROM history;
+-- The conversions follow ATTACH, DETACH and changes of the columns.
+CREATE TABLE oldest (id int, year int, cents int);
+INSERT INTO oldest VALUES (5, 2023, 50);
+SELECT compute_fee(o) FROM oldest o;
+ALTER TABLE orders ATTACH PARTITION oldest FOR VALUES IN (2023);
+CREATE FUNCTION describe_row(oldest) RETURNS text LANGUAGE sql AS $$SELECT 'oldest'$$;
+CREATE FUNCTION get_oldest() RETURNS oldest LANGUAGE sql AS 'TABLE oldest';
+SELECT describe_row(o), compute_fee(o), compute_fee(get_oldest()) FROM oldest o;
+DROP VIEW fees;
+DROP FUNCTION get_fee;
+DROP TABLE history;
+ALTER TABLE orders RENAME id TO number;
+SELECT get_oldest()::orders, ARRAY[o]::orders[] FROM oldest o;
+ALTER TABLE orders DETACH PARTITION oldest;
+SELECT describe_row(o) FROM oldest o;
+SELECT compute_fee(o) FROM oldest o;
+DROP SCHEMA partition_rows CASCADE;
