@@ -55,6 +55,7 @@ The repair after an abandonment had lost data in each of the eight independent r
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
 - `EXISTS` omits the calls of a window function's argument. PostgreSQL does not.
 - With `tessera.clock_snapshots`, a clock's step just before a partition may invert a feed.
+- `test_keys_of_pending_checks_are_spilled` took twice as long as with 0.8, in one run on shared cores.
 - Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
 - Streams with many DDL transactions seem slower than in 0.4.
 - `create_distributed_table` of a table with a definition of 7 MB took 23 s, against 3 s in 0.5.
