@@ -26,12 +26,15 @@ class Database:
     def open_role_session(self):
         return self.open_session(1, user=self.name, password="secret")
 
+    def fetch_waiters(self):
+        """Their count would not do, because a background transaction can stop waiting."""
+        return set(self.monitor.run_query("SELECT xact_id FROM tessera_lock_waits"))
+
     def start_waiter(self, function, *arguments):
         """Returns the future of `function` once it waits for a lock."""
-        query = "SELECT count(DISTINCT xact_id) FROM tessera_lock_waits"
-        waiter_count = self.monitor.fetch_value(query)
+        earlier_waiters = self.fetch_waiters()
         future = start_thread(function, *arguments)
-        wait_until(lambda: future.done() or self.monitor.fetch_value(query) > waiter_count)
+        wait_until(lambda: future.done() or self.fetch_waiters() - earlier_waiters)
         assert not future.done(), future.result()
         return future
 
