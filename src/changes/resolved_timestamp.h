@@ -30,7 +30,9 @@ class ResolvedTimestampTracker {
   Task<> wait_for_advance();
   // Keeps the rounds going for a second, as a wait does.
   void continue_polling();
-  // Returns one sample of this process's wall clock for each recent round, with rising timestamps.
+  // Also samples the clocks in those rounds, which keeps the time leases in force.
+  void continue_sampling();
+  // Returns the recent samples of this process's wall clock, with rising timestamps.
   [[nodiscard]] const std::deque<proto::ClockSample>& get_samples() const { return samples_; }
   // Returns the last of those timestamps, or 0.
   [[nodiscard]] Timestamp get_sampled_timestamp() const {
@@ -55,6 +57,7 @@ class ResolvedTimestampTracker {
   std::deque<proto::ClockSample> samples_;
   size_t pending_call_count_ = 0;
   TimePoint polling_deadline_;
+  TimePoint sampling_deadline_ = TimePoint::min();
   bool is_polling_ = false;
   WaitQueue advanced_;
 };

@@ -72,9 +72,12 @@ Task<> create_backup_slot(SessionContext& session, std::string name, BackupRespo
   if (slot.name.starts_with(kArchiveSlotPrefix))
     slot.confirmed_lsn = convert_position_to_lsn(co_await fetch_current_timestamp(session));
   co_await insert_slot(loop, slot);
+  loop.resolved_timestamp->continue_sampling();
   const Timestamp point = co_await find_consistent_point(session);
-  while (loop.resolved_timestamp->get_sampled_timestamp() <= point)
+  while (loop.resolved_timestamp->get_sampled_timestamp() <= point) {
+    loop.resolved_timestamp->continue_sampling();
     co_await loop.resolved_timestamp->wait_for_advance();
+  }
   co_await add_clock_samples(loop, point, response);
   *response.mutable_snapshot() = response.samples(0);
   describe_cluster(loop, response);
@@ -84,6 +87,7 @@ Task<> create_backup_slot(SessionContext& session, std::string name, BackupRespo
 Task<> wait_for_changes(SessionContext& session, TimePoint deadline) {
   if (session.get_time() > deadline)
     throw SqlError(SqlState::kSerializationFailure, "a shard is unavailable");
+  session.loop.resolved_timestamp->continue_sampling();
   return session.loop.resolved_timestamp->wait_for_advance();
 }
 
@@ -150,7 +154,7 @@ Task<BackupResponse> handle_backup_request(SessionContext& session, BackupReques
       break;
     case BackupRequest::kWriteArchiveState:
       // The clocks are also sampled while the archive's owner is busy with its destination.
-      loop.resolved_timestamp->continue_polling();
+      loop.resolved_timestamp->continue_sampling();
       response.set_is_applied(co_await write_archive_state(loop, request.write_archive_state()));
       break;
     case BackupRequest::kDeleteArchiveState:
