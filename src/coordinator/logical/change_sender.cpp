@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/publications.h"
+#include "coordinator/logical/change_computation.h"
 #include "coordinator/logical/pgoutput_writer.h"
 #include "coordinator/logical/publication_ddl.h"
 #include "coordinator/logical/slot_commands.h"
@@ -127,10 +128,17 @@ class ChangeSender final : public TableChangeConsumer {
 
   // An update that moves its row into or out of the filters becomes an insertion or a deletion.
   Task<> write_filtered_change(const StreamTarget& target, const proto::RowChange& change) {
-    const bool has_old_row =
-        change.has_old_row() && target.includes_row(change.old_row(), filter_context_);
-    const bool has_new_row =
-        change.has_new_row() && target.includes_row(change.new_row(), filter_context_);
+    bool has_old_row = false;
+    bool has_new_row = false;
+    const auto filter_rows = [&] {
+      has_old_row = change.has_old_row() && target.includes_row(change.old_row(), filter_context_);
+      has_new_row = change.has_new_row() && target.includes_row(change.new_row(), filter_context_);
+    };
+    filter_context_.rejects_long_calls = true;
+    if (!try_compute_small_change(filter_rows)) {
+      filter_context_.rejects_long_calls = false;
+      co_await compute_large_change(session_, change, filter_rows);
+    }
     if (!has_old_row && !has_new_row) co_return;
     proto::RowChange part = change;
     if (!has_old_row) part.clear_old_row();

@@ -3,11 +3,9 @@
 #include <boost/endian/conversion.hpp>
 
 #include "catalog/publications.h"
-#include "coordinator/state/session_computation.h"
-#include "sql/plan/evaluator.h"
+#include "coordinator/logical/change_computation.h"
 #include "types/byte_order.h"
 #include "types/defined_types.h"
-#include "types/large_value_scope.h"
 
 namespace tessera {
 namespace {
@@ -156,19 +154,10 @@ void PgoutputWriter::encode_change(const SentRelation& relation, const proto::Ro
 Task<> PgoutputWriter::write_change(const StreamTarget& target, const proto::RowChange& change) {
   begin_transaction(change.commit_timestamp());
   const SentRelation& relation = describe_relation(target);
-  try {
-    const auto reject_large_value = [](size_t) { throw LongCall(); };
-    const LargeValueScope scope(reject_large_value);
-    encode_change(relation, change);
-    co_return session_.client.send_copy_data(message_);
-  } catch (const LongCall&) {
-    message_.clear();
-  }
-  // The reader has charged the rows, so only an unusual expansion is charged here.
-  constexpr size_t kMaxUnchargedExpansionFactor = 8;
-  const RetainedMemory memory = co_await run_session_computation(
-      session_, [&] { encode_change(relation, change); },
-      {.uncharged_size = kMaxUnchargedExpansionFactor * change.ByteSizeLong()});
+  const auto encode = [&] { encode_change(relation, change); };
+  if (try_compute_small_change(encode)) co_return session_.client.send_copy_data(message_);
+  message_.clear();
+  const RetainedMemory memory = co_await compute_large_change(session_, change, encode);
   session_.client.send_copy_data(std::exchange(message_, {}));
 }
 

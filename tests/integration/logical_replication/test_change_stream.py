@@ -41,6 +41,23 @@ def test_expanding_value_is_charged(start_cluster):
     check_equal(error.value.pgcode, "53200")
 
 
+def test_row_filter_is_charged(start_cluster):
+    """MEM-6: a row filter can compute a large value, but none that exceeds the memory budget."""
+    cluster = start_cluster(workers=3, shards=4, memory_mib=512)
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE sizes (size int)")
+    connection.execute("CREATE PUBLICATION changes FOR TABLE sizes WHERE (repeat('x', size) > '')")
+    consumer = Consumer(cluster)
+    consumer.create_slot()
+    consumer.start_stream()
+    connection.execute("INSERT INTO sizes VALUES (0), (2000000)")
+    check_equal(consumer.read_transaction(), [("I", "sizes", ("2000000",))])
+    connection.execute("INSERT INTO sizes VALUES (250000000)")
+    with pytest.raises(psycopg2.Error) as error:
+        consumer.read_transaction()
+    check_equal(error.value.pgcode, "53200")
+
+
 @pytest.mark.exclusive
 def test_update_of_large_row_with_unique_index(start_cluster):
     """FEED-13: an update that can be split has its rows only once in memory."""
