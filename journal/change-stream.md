@@ -129,6 +129,23 @@ Transactions that share a timestamp also share one replay of the log, so their n
 | A transaction id in the log, the write history and the filter | Exact, but changes three formats. Not built. |
 | **Start the numbers at a 31-bit hash of the transaction id** | Chosen. If two transactions with `m` and `n` changes commit in the same nanosecond, their ranges overlap with a probability of (`m` + `n`) / 2^31. |
 
+## Partitions
+
+The first version compared the partition trees before and after a transaction, and refused DDL beside writes with 0A000. It still lost
+[truncations](bugs/feed-omits-partition-truncation.md). With the definition log, each write is mapped with the tree of its time, and all refusals are gone.
+
+| Question | Option | Outcome |
+|---|---|---|
+| Which tables did a `TRUNCATE` cover? | Those whose leaves all have new storage numbers | The truncation of an only leaf would also empty the subscriber's parent, which can keep the rows of dropped partitions. Not built. |
+| | **A counter in each partition** | Chosen. |
+| How are the rows that `ATTACH` copies omitted? | A flag in the descriptor during the copy | Two more catalog writes. Not built. |
+| | **A flag in the definition log** | Chosen. |
+| When are partitions mapped to names? | All at each definition | Quadratic for a transaction that creates many partitions. Not built. |
+| | **At a partition's first change** | Chosen. |
+
+`test_random_feeds.py` compares each transaction's net effect with that of PostgreSQL 15. It avoids two behaviors of PostgreSQL that Tessera does not copy:
+a publication with `publish = ''` still decides the name under which another one sends a partition, and a renamed root can keep its old name in the stream.
+
 ## Disk space
 
 Slots were invalidated only once a disk was full, when writes already got 53100. They are now invalidated at twice the reserve. A limit on

@@ -28,6 +28,10 @@ def read_integer(stream, size):
     return int.from_bytes(stream.read(size), "big")
 
 
+def read_string(stream):
+    return b"".join(iter(lambda: stream.read(1), b"\0")).decode()
+
+
 def read_tuple(stream):
     return tuple(
         stream.read(read_integer(stream, 4)).decode() if stream.read(1) == b"t" else None
@@ -40,12 +44,14 @@ class Consumer:
 
     def __init__(self, server, coordinator_index=0, **options):
         parameters = server.get_connection_parameters(coordinator_index) | options
+        parameters["dsn"] = parameters.pop("conninfo", None)
         self.connection = psycopg2.connect(
             connection_factory=LogicalReplicationConnection, **parameters
         )
         self.cursor = self.connection.cursor()
         self.slot_name = server.database_name
         self.table_names = {}
+        self.column_names = {}
         self.type_names = []
         # The table name of each Relation message.
         self.described_names = []
@@ -72,6 +78,18 @@ class Consumer:
             select.select([self.cursor], [], [], 0.1)
         return message
 
+    def read_relation(self, relation_oid, stream):
+        _, self.table_names[relation_oid] = read_string(stream), read_string(stream)
+        self.described_names.append(self.table_names[relation_oid])
+        stream.read(1)
+        self.column_names[relation_oid] = []
+        for _ in range(read_integer(stream, 2)):
+            _, name, _ = stream.read(1), read_string(stream), stream.read(8)
+            self.column_names[relation_oid].append(name)
+
+    def decode_row(self, relation_oid, values):
+        return values
+
     def read_transaction(self):
         """Returns a tuple of the message type, the table name and the rows for each change."""
         changes = []
@@ -79,15 +97,15 @@ class Consumer:
             stream = io.BytesIO(message.payload)
             message_type, number = stream.read(1).decode(), read_integer(stream, 4)
             if message_type == "R":
-                self.table_names[number] = stream.read().split(b"\0")[1].decode()
-                self.described_names.append(self.table_names[number])
+                self.read_relation(number, stream)
             elif message_type == "Y":
                 self.type_names.append(tuple(stream.read().decode().split("\0")[:2]))
             elif message_type == "T":
                 stream.read(1)
                 changes += [("T", self.table_names[read_integer(stream, 4)]) for _ in range(number)]
             elif message_type in "IUD":
-                rows = [read_tuple(stream) for _ in iter(lambda: stream.read(1), b"")]
+                rows = [self.decode_row(number, read_tuple(stream))
+                        for _ in iter(lambda: stream.read(1), b"")]
                 changes.append((message_type, self.table_names[number], *rows))
         self.end_lsn = message.data_start
         return changes

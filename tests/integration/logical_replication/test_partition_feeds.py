@@ -32,7 +32,8 @@ TRANSACTIONS = {
     "truncation_of_former_root": (
         "ALL TABLES", f"{INSERT}; {DETACH}; TRUNCATE sales", [("I", "month_1", ROW)]),
     "write_before_drop": ("TABLE sales", f"{INSERT}; DROP TABLE year_1", [("I", "month_1", ROW)]),
-    "write_after_detach": (f"ALL TABLES {VIA_ROOT}", f"{DETACH}; {INSERT}", [("I", "month_1", ROW)]),
+    "write_after_detach": (
+        f"ALL TABLES {VIA_ROOT}", f"{DETACH}; {INSERT}", [("I", "month_1", ROW)]),
     "filter_of_attached_table": (
         "TABLE year_2 (id, month) WHERE (month > 1)",
         f"{ATTACH}; INSERT INTO sales VALUES (2, 2, 1), (3, 2, 5)",
@@ -47,12 +48,25 @@ TRANSACTIONS = {
 
 
 @pytest.mark.parametrize("name", TRANSACTIONS)
-def test_partition_changes(database, session, request, name):
+def test_partition_changes(session, request, name):
     """FEED-1, FEED-7: the expected changes are those that PostgreSQL sends."""
     members, statements, expected_changes = TRANSACTIONS[name]
     session.run_query(f"{SCHEMA}; CREATE PUBLICATION changes FOR {members}")
     consumer = request.getfixturevalue("consumer")
     session.run_query(statements)
+    check_equal(consumer.read_transaction(), expected_changes)
+
+
+def test_load_of_partitions(session, request):
+    """FEED-1: a large COPY after TRUNCATE loads a new relation, whose rows keep their leaves."""
+    session.run_query(f"{SCHEMA}; {ATTACH}; CREATE PUBLICATION changes FOR TABLE year_2")
+    consumer = request.getfixturevalue("consumer")
+    session.run_query("BEGIN; TRUNCATE sales")
+    with session.connection.cursor().copy("COPY sales FROM STDIN") as copy:
+        copy.write("".join(f"{number}\t1\t1\n" for number in range(70000)) + "1\t2\t3\n")
+    session.run_query("DELETE FROM year_2; COMMIT")
+    row = ("1", "2", "3")
+    expected_changes = [("T", "year_2"), ("I", "year_2", row), ("D", "year_2", row)]
     check_equal(consumer.read_transaction(), expected_changes)
 
 
