@@ -9,6 +9,6 @@
 **Fix:** Only `tessera.legacy_dump` selects an old meaning, and `tessera restore` sets it from the backup's format. The printer writes an old meaning in standard SQL: a subquery around a function whose aliases rename
 its row, and a cast for an LSN that is used as text.
 
-**Cost:** An old `pg_dump` needs the setting, which is an upgrade step.
+**Cost:** An old `pg_dump` needs the setting, which is an upgrade step. The restored row of such a function lacks the fields that its type gains later.
 
 **Tests:** `test_unchecked_definitions_ignore_aliases`, `test_aliased_rows_keep_meaning_in_dump`, `test_dumped_query_combines_lsn_with_text`.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "catalog/entry_types.h"
 #include "catalog/row_expiry.h"
 #include "coordinator/commands/ddl/composite_types.h"
 #include "coordinator/commands/ddl/domains.h"
@@ -66,6 +67,18 @@ bool uses_whole_row(const IndexDescriptor& index) {
          std::ranges::any_of(index.keys, mentions_whole_row, &IndexKey::expression);
 }
 
+// Gives the copies of the functions that `table` calls its current row type, so that its
+// expressions bind before follow_row_type_change has updated the functions themselves.
+void adopt_own_row_type(RelationDescriptor& table) {
+  for (ObjectReference& reference : table.references) {
+    if (reference.encoded_routine.empty()) continue;
+    RelationDescriptor routine = decode_relation_descriptor(reference.encoded_routine);
+    if (!uses_entry_type(routine, table)) continue;
+    replace_used_type(intern_row_type(table), routine);
+    reference.encoded_routine = encode_relation_descriptor(routine);
+  }
+}
+
 }  // namespace
 
 Task<> alter_object(SessionContext& session, const ast::AlterStatement& statement) {
@@ -122,6 +135,7 @@ Task<> TableAlteration::run_actions(std::span<const ast::AlterAction> actions) {
     if (index + 1 < actions.size() && actions[index + 1].kind == kind) continue;
     // An expression over several columns can be valid only once all have their new types.
     if (kind == Kind::kAlterType) {
+      adopt_own_row_type(table_);
       const BindingContext overload_context = session_.create_binding_context({});
       if (co_await resolve_overloads(session_.catalog, table_, *stored_, overload_context)) {
         needs_rewrite_ = true;
@@ -247,6 +261,7 @@ Task<> TableAlteration::change_persistence(Kind kind) {
 }
 
 Task<> TableAlteration::store_changes() {
+  if (table_.columns != stored_->columns) adopt_own_row_type(table_);
   // The entries of an index on the whole row change with the set of columns.
   needs_rewrite_ |=
       std::ranges::any_of(table_.indexes, uses_whole_row) &&
