@@ -2,6 +2,7 @@
 set(layers common runtime rpc types catalog metadata
            sql/parser sql/procedural
            sql/functions sql/plan sql/binder sql/fragment sql/executor sql/planner
+           sql/routines
            storage replication transaction changes pgwire worker coordinator console controller cli)
 set(later_layers ${layers})
 foreach(layer IN LISTS layers)

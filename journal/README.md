@@ -150,6 +150,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | Entry | Decision |
 |---|---|
 | [nested-statements](nested-statements.md) | Statements nest on a stack, and share one retry loop. |
+| [pure-routines](pure-routines.md) | Workers run the functions of checks, indexes and generated columns with the coordinator's interpreter. |
 | [plpgsql-parser](plpgsql-parser.md) | PL/pgSQL has its own parser over libpg_query's scanner. |
 | [stored-procedures](stored-procedures.md) | Procedures are catalog entries that run on the coordinator. |
 | [user-functions](user-functions.md), [triggers](triggers.md) | Simple SQL functions are inlined; other functions and triggers run on the coordinator. |

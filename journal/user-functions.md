@@ -11,7 +11,7 @@ plan, and tables and views store calls of it.
 |---|---|---|
 | SQL bodies | A second executor, or PL/pgSQL's tree | The tree. Each statement is a `PERFORM`, and the last a `RETURN QUERY`, so plan caching and limits exist once. |
 | Calls in stored text | Look the function up, or copy its descriptor into each user | The copy, as for types. Checks and indexes are bound in many places that have no catalog. A replacement gives each user a new version. |
-| Checks and indexes | An interpreter on workers, or inlining | Inlining, also of PL/pgSQL: an assignment becomes a `let`, and `IF` a `CASE`. Loops and queries give 0A000. |
+| Checks and indexes | An interpreter on workers, or inlining | Inlining, also of PL/pgSQL: an assignment becomes a `let`, and `IF` a `CASE`. Other bodies are [pure routines](pure-routines.md). |
 | Overloads of built-in names | Always read the catalog, or only if no built-in function accepts the call | The second, or `count(*)` would depend on shard 0. `CREATE` refuses an overload that PostgreSQL would prefer, such as `round(float8, int)`. It varies one argument type at a time. |
 | The snapshot of `STABLE` | Always one of all shards, or on demand | On demand if the caller reads no table. A single call of a single statement needs none. |
 | Retries | Undo the function with its caller, or forbid the retry | Forbid it once a function has had an effect, because the undo does not cover settings, DDL and deferred events. Below a caller that locks nothing, nested statements retry by themselves. |

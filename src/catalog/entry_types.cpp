@@ -1,5 +1,7 @@
 #include "catalog/entry_types.h"
 
+#include <set>
+
 #include "types/type_dependencies.h"
 
 namespace tessera {
@@ -38,6 +40,26 @@ std::vector<TypeId> list_used_types(const RelationDescriptor& entry) {
     types.push_back(find_named_type(column.type));
   std::erase(types, TypeId::kNone);
   return types;
+}
+
+std::vector<std::shared_ptr<const RelationDescriptor>> list_type_entries(
+    const RelationDescriptor& table) {
+  std::vector<std::shared_ptr<const RelationDescriptor>> entries;
+  std::set<TypeId> visited_types;
+  for (std::vector<TypeId> pending_types = list_used_types(table); !pending_types.empty();) {
+    const TypeId type = pending_types.back();
+    pending_types.pop_back();
+    if (!visited_types.insert(type).second) continue;
+    // A printed expression casts a value of a domain to the base type.
+    std::ranges::copy(list_component_types(type), std::back_inserter(pending_types));
+    const auto entry = std::make_shared<RelationDescriptor>();
+    entry->kind = RelationKind::kType;
+    entry->schema = get_type_identity(type).schema;
+    entry->name = get_type_identity(type).name;
+    entry->definition = TypeEntry{type};
+    entries.push_back(entry);
+  }
+  return entries;
 }
 
 void replace_used_type(TypeId type, RelationDescriptor& entry) {

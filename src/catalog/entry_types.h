@@ -18,6 +18,9 @@ TypeId find_entry_type(const RelationDescriptor& entry);
 
 // Returns the named types that the definition of `entry` uses directly. They can repeat.
 std::vector<TypeId> list_used_types(const RelationDescriptor& entry);
+// Returns entries for the named types that the stored expressions of `table` can name.
+std::vector<std::shared_ptr<const RelationDescriptor>> list_type_entries(
+    const RelationDescriptor& table);
 // Gives `entry` the version `type` in place of each other version of that named type.
 void replace_used_type(TypeId type, RelationDescriptor& entry);
 // Whether the type that `entry` defines is among the used types of `user`.

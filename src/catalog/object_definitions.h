@@ -81,6 +81,23 @@ struct TypeEntry {
 // defaults, these two have the stored names of its transition and final functions, and its `body`
 // is
 // "=" and the initial state, or empty.
+// What the copy of a function in a table or a domain needs in order to run without the catalog, as
+// a pure routine (journal/pure-routines.md).
+struct RoutineLinks {
+  // The schemas of the unqualified names in the body.
+  std::vector<std::string> search_path{};
+  // The functions that the body can reach, each with links that have only a `search_path`.
+  std::vector<std::string> encoded_callees{};
+  // Parallel to `encoded_callees`.
+  std::vector<uint32_t> callee_oids{};
+  // Why the function needs a session, or empty.
+  std::string rejection{};
+  // The result can depend on the time, on random numbers or on a setting such as TimeZone.
+  bool depends_on_context = false;
+
+  bool operator==(const RoutineLinks&) const = default;
+};
+
 struct RoutineDefinition {
   // The characters of pg_proc.proargmodes.
   static constexpr char kInMode = 'i';
@@ -121,6 +138,8 @@ struct RoutineDefinition {
   float row_estimate = 0;
   // The SET clauses, each as name=value.
   std::vector<std::string> settings{};
+  // Never set in the routine's own entry.
+  std::optional<RoutineLinks> links{};
 
   bool operator==(const RoutineDefinition&) const = default;
 

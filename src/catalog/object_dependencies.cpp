@@ -2,6 +2,7 @@
 
 #include "catalog/entry_types.h"
 #include "catalog/policies.h"
+#include "catalog/routines.h"
 
 namespace tessera {
 
@@ -11,10 +12,14 @@ std::set<uint32_t> list_dependencies(const RelationDescriptor& entry) {
   for (const ObjectReference& reference : entry.references) {
     if (reference.named_type == TypeId::kNone)
       oids.insert(reference.relation_oid != 0 ? reference.relation_oid : reference.oid);
+    for (const uint32_t oid : list_callee_oids(reference.encoded_routine)) oids.insert(oid);
   }
   if (const TypeId type = entry.get_defined_type(); is_domain_type(type)) {
     for (const uint32_t oid : get_domain_definition(type).default_relation_oids) oids.insert(oid);
-    for (const auto& function : get_domain_definition(type).functions) oids.insert(function.first);
+    for (const auto& [function_oid, encoded_routine] : get_domain_definition(type).functions) {
+      oids.insert(function_oid);
+      for (const uint32_t oid : list_callee_oids(encoded_routine)) oids.insert(oid);
+    }
   }
   for (const ViewSource* source : list_query_sources(entry)) oids.insert(source->oid);
   for (const uint32_t oid : entry.get_routine().body_oids) oids.insert(oid);

@@ -339,6 +339,15 @@ struct DefinitionEncoder {
     stored_routine.set_is_security_definer(routine.is_security_definer);
     stored_routine.set_is_leakproof(routine.is_leakproof);
     stored_routine.mutable_settings()->Assign(routine.settings.begin(), routine.settings.end());
+    if (!routine.links) return;
+    const RoutineLinks& links = *routine.links;
+    auto& stored_links = *stored_routine.mutable_links();
+    stored_links.mutable_search_path()->Assign(links.search_path.begin(), links.search_path.end());
+    stored_links.mutable_encoded_callees()->Assign(links.encoded_callees.begin(),
+                                                   links.encoded_callees.end());
+    stored_links.mutable_callee_oids()->Assign(links.callee_oids.begin(), links.callee_oids.end());
+    stored_links.set_rejection(links.rejection);
+    stored_links.set_depends_on_context(links.depends_on_context);
   }
   void operator()(const RoleListDefinition& list) const {
     stored.set_encoded_roles(list.encoded_roles);
@@ -388,6 +397,13 @@ RoutineDefinition decode_routine(const proto::StoredRelation& entry) {
       .is_leakproof = stored.is_leakproof(),
       .row_estimate = stored.row_estimate(),
       .settings = {stored.settings().begin(), stored.settings().end()}};
+  if (const auto& links = stored.links(); stored.has_links()) {
+    routine.links = {{links.search_path().begin(), links.search_path().end()},
+                     {links.encoded_callees().begin(), links.encoded_callees().end()},
+                     {links.callee_oids().begin(), links.callee_oids().end()},
+                     links.rejection(),
+                     links.depends_on_context()};
+  }
   if (stored.volatility() != 0) {
     routine.volatility = static_cast<char>(stored.volatility());
     routine.parallel_safety = static_cast<char>(stored.parallel_safety());

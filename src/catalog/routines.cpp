@@ -20,6 +20,36 @@ std::vector<RecordField> list_output_fields(const RelationDescriptor& routine) {
   return fields;
 }
 
+RelationDescriptor replace_links(RelationDescriptor routine, std::optional<RoutineLinks> links) {
+  std::get<RoutineDefinition>(routine.definition).links = std::move(links);
+  return routine;
+}
+
+RelationDescriptor copy_executable_part(const RelationDescriptor& routine) {
+  RelationDescriptor copy{.version = 1,
+                          .name = routine.name,
+                          .schema = routine.schema,
+                          .oid = routine.oid,
+                          .kind = routine.kind};
+  copy.name_qualifier = routine.name_qualifier;
+  copy.columns = routine.columns;
+  copy.references = routine.references;
+  RoutineDefinition definition = routine.get_routine();
+  const RoutineDefinition defaults;
+  definition.cost = defaults.cost;
+  definition.row_estimate = defaults.row_estimate;
+  definition.parallel_safety = defaults.parallel_safety;
+  copy.definition = std::move(definition);
+  return copy;
+}
+
+std::vector<uint32_t> list_callee_oids(const std::string& encoded_routine) {
+  if (encoded_routine.empty()) return {};
+  const RelationDescriptor routine = decode_relation_descriptor(encoded_routine);
+  const std::optional<RoutineLinks>& links = routine.get_routine().links;
+  return links ? links->callee_oids : std::vector<uint32_t>();
+}
+
 std::vector<TypeId> list_parameter_types(const RelationDescriptor& routine, bool includes_out) {
   std::vector<TypeId> types;
   for (size_t index = 0; index < get_parameters(routine).size(); ++index) {

@@ -39,6 +39,14 @@ inline std::string_view get_routine_kind_name(const RelationDescriptor& routine)
   return routine.get_routine().is_function() ? "function" : "procedure";
 }
 
+// Returns `routine` with `links`, which can be empty.
+RelationDescriptor replace_links(RelationDescriptor routine, std::optional<RoutineLinks> links);
+// Returns what a call of `routine` depends on: it is the same after GRANT, COMMENT or a replacement
+// by the same definition.
+RelationDescriptor copy_executable_part(const RelationDescriptor& routine);
+// Returns RoutineLinks::callee_oids for an ObjectReference::encoded_routine, which can be empty.
+std::vector<uint32_t> list_callee_oids(const std::string& encoded_routine);
+
 // Returns the declared types of the parameters. Those without OUT identify an overload.
 std::vector<TypeId> list_parameter_types(const RelationDescriptor& routine, bool includes_out);
 // Returns the OIDs of `types`, as RelationDescriptor::name_qualifier has them.

@@ -31,6 +31,7 @@
 #include "metadata/time/snapshot_window_poller.h"
 #include "metadata/time/wall_clocks.h"
 #include "pgwire/server.h"
+#include "sql/routines/pure_calls.h"
 #include "types/time_zone.h"
 
 namespace tessera {
@@ -85,6 +86,7 @@ struct Coordinator::Components {
 
 Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     : components_(std::make_unique<Components>(options)) {
+  install_pure_routine_runner();
   load_time_zone_names();
   auto& rpc_server = components_->rpc_server;
   auto& cluster_client = components_->cluster_client;

@@ -21,6 +21,8 @@ struct TextStyles {
   DateFormat date_format = DateFormat::kIso;
   DateOrder date_order = DateOrder::kMonthFirst;
   bool has_iso_intervals = false;
+
+  bool operator==(const TextStyles&) const = default;
 };
 
 // The settings default_text_search_config, and the three thresholds of pg_trgm.

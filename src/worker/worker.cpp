@@ -7,6 +7,7 @@
 #include "changes/notification_relay.h"
 #include "metadata/time/wall_clocks.h"
 #include "sql/executor/spill/spill_storage.h"
+#include "sql/routines/pure_calls.h"
 #include "storage/key_value_store.h"
 #include "transaction/commit_announcer.h"
 #include "worker/checksum_service.h"
@@ -80,6 +81,7 @@ struct Worker::Components {
 
 Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOptions& options)
     : components_(std::make_unique<Components>(key_value_store, options.restart_record)) {
+  install_pure_routine_runner();
   Components& parts = *components_;
   parts.rpc_server =
       create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);

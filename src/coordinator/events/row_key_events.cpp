@@ -3,7 +3,7 @@
 #include <optional>
 #include <utility>
 
-#include "coordinator/routines/procedural/scalar_evaluator.h"
+#include "coordinator/routines/procedural/session_evaluator.h"
 #include "sql/binder/index_definition.h"
 #include "sql/executor/dml/pending_keys.h"
 #include "sql/executor/index/index_entries.h"
@@ -33,7 +33,7 @@ Task<Value> evaluate_for_row(SessionContext& session, const ExpressionPtr& expre
   const ExpressionPtr substituted = replace_columns(expression, [&](const Expression& column) {
     return make_constant(row[column.index], column.type);
   });
-  co_return co_await procedural::ScalarEvaluator(session).evaluate_expression(*substituted);
+  co_return co_await procedural::SessionEvaluator(session).evaluate_expression(*substituted);
 }
 
 // Returns the values of the keys of `index` for `row`, which are empty if the row has no entry.

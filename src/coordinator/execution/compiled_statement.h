@@ -7,7 +7,7 @@
 #include "common/pool_charge.h"
 #include "coordinator/schema/statistics/statistics_use.h"
 #include "sql/binder/relation_uses.h"
-#include "sql/parser/ast.h"
+#include "sql/parser/parsed_text.h"
 #include "sql/plan/plan.h"
 #include "types/record_type_scope.h"
 #include "types/value_io.h"
@@ -16,13 +16,6 @@ namespace tessera {
 
 struct CompiledCall;
 struct RowSecurityRules;
-
-// The text of a Query or Parse message with its syntax trees.
-struct ParsedText {
-  std::string text;
-  std::vector<ast::Statement> statements;
-  RetainedMemory memory{};
-};
 
 // A statement that is ready to be described and run. Immutable, and shared between sessions.
 struct CompiledStatement {

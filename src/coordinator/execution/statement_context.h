@@ -9,7 +9,7 @@
 namespace tessera {
 
 namespace procedural {
-class Interpreter;
+class SessionInterpreter;
 }
 class EventQueue;
 class PortalNames;
@@ -46,10 +46,10 @@ struct StatementContext {
   // Set if this level runs the events of an outer statement. Its own statements append theirs.
   EventQueue* event_queue = nullptr;
   // The routine of this level, or null, and the text of its statement that is running, if any.
-  const procedural::Interpreter* routine = nullptr;
+  const procedural::SessionInterpreter* routine = nullptr;
   std::string_view routine_sql{};
   // The routine of this level, while it runs a CALL or DO that may end the transaction.
-  procedural::Interpreter* nonatomic_caller = nullptr;
+  procedural::SessionInterpreter* nonatomic_caller = nullptr;
 };
 
 // What runs the statements of a nested level.

@@ -18,8 +18,11 @@ class SavepointStack {
 
   [[nodiscard]] bool is_empty() const { return savepoints_.empty(); }
   void create_savepoint(std::string name);
-  // These two throw 3B001 for an unknown `name`. The newest savepoint of a name hides the others.
+  // These three throw 3B001 for an unknown `name`. The newest savepoint of a name hides the others.
   void release_savepoint(std::string_view name);
+  // Removes the savepoint for an error. The outer rollback or the abort that follows also undoes
+  // its SET CONSTRAINTS, unlike after a release.
+  void abandon_savepoint(std::string_view name) { truncate_stack(find_savepoint(name)); }
   // After any other error the stack is empty, and the transaction must abort.
   Task<> roll_back_to_savepoint(std::string_view name);
   // After an error: undoes the changes since the innermost savepoint, without waiting for shards.

@@ -1,7 +1,9 @@
+#include "catalog/routines.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/function_inlining.h"
+#include "sql/binder/pure_routine_calls.h"
 #include "sql/binder/record_uses.h"
 #include "sql/binder/routine_definition.h"
 #include "sql/binder/side_effects.h"
@@ -95,6 +97,14 @@ bool is_type_name_call(const BindingContext& context, const ast::Expression& cal
          !is_builtin_function_name(context.session_functions, call.text);
 }
 
+void record_called_function(StatementState& state, const ast::Expression& call,
+                            std::shared_ptr<const RelationDescriptor> routine) {
+  // A default runs in the session, so its table does not depend on the callees.
+  if (state.row_table == nullptr && routine->get_routine().links)
+    routine = std::make_shared<RelationDescriptor>(replace_links(*routine, std::nullopt));
+  state.called_functions[call.position] = std::move(routine);
+}
+
 // The parent of a query's scope has the names of its WITH clause.
 bool is_in_subquery(const StatementState& state, const Scope& scope) {
   return !state.expanding_views.empty() ||
@@ -164,28 +174,23 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
                    "trigger functions can only be called as triggers");
   if (type.id == TypeId::kRecord) throw make_untyped_record_error(rules_);
   state_.last_called_function = function.routine;
-  if (state_.expanding_views.empty()) state_.called_functions[call.position] = function.routine;
+  if (state_.expanding_views.empty()) record_called_function(state_, call, function.routine);
   const bool returns_set = function.routine->get_routine().returns_set;
-  ExpressionPtr result =
-      type != function.value_type || state_.forbids_inlining
-          ? nullptr
-          : try_inline_function(state_.context, bound, /*is_required=*/state_.row_table != nullptr);
-  if (!result && state_.row_table != nullptr && rules_.name != "transform expression" &&
-      (rules_.name == "check constraint" || function.volatility == Volatility::kImmutable)) {
-    throw SqlError(SqlState::kFeatureNotSupported, "function {} is not supported in this {}",
-                   function.name, rules_.name)
-        .with_detail(
-            "Its body can have only assignments, IF and RETURN, with built-in functions. A query "
-            "can only aggregate the results of a set-returning function.");
-  }
+  const bool can_inline = type == function.value_type && !state_.forbids_inlining;
+  ExpressionPtr result = can_inline
+                             ? try_inline_function(state_.context, bound,
+                                                   /*is_required=*/state_.row_table != nullptr)
+                             : nullptr;
   // A writer computes the key of the old entry again, so it would leave that entry behind.
   if (result && rules_.name.starts_with("index ") &&
-      function.volatility == Volatility::kImmutable && depends_on_time_settings(*result)) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   "function {} is not supported in an index, because it can depend on TimeZone, "
-                   "DateStyle or IntervalStyle",
-                   function.name)
-        .with_hint("Convert dates and times with AT TIME ZONE, to_char and to_date.");
+      function.volatility == Volatility::kImmutable && depends_on_time_settings(*result))
+    throw make_index_context_error(function);
+  if (!result && state_.row_table != nullptr && rules_.name != "transform expression" &&
+      (rules_.name == "check constraint" || function.volatility == Volatility::kImmutable)) {
+    result = bind_pure_call(state_, bound, rules_.name);
+  } else if (!result && can_inline && state_.row_table == nullptr &&
+             state_.stored_table == nullptr) {
+    result = try_bind_indexed_call(state_, bound);
   }
   const ExpressionList arguments = bound.inputs;
   if (result) {

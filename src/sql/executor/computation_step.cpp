@@ -67,6 +67,10 @@ void ComputationStep::ChargedWork::operator()() const {
 }
 
 bool ComputationStep::await_ready() {
+  if (context_.is_within_computation) {
+    work_.function();
+    return true;
+  }
   if (!can_be_long_ || context_.spill_storage == nullptr ||
       context_.spill_storage->get_loop() == nullptr) {
     computation_.run_work();

@@ -39,6 +39,8 @@ struct ExecutionContext : EvaluationContext {
   size_t reserved_byte_count = 0;
   // Follows `reserved_byte_count`.
   StatementCharge charge{*this};
+  // As in ExecutionOptions.
+  bool is_within_computation = false;
   // The ComputationSteps so far.
   uint32_t step_count = 0;
   // This many further ComputationSteps start on a thread pool instead of the event loop.

@@ -10,6 +10,7 @@
 #include "sql/executor/plan_statistics.h"
 #include "sql/executor/restrictions.h"
 #include "sql/plan/plan_traversal.h"
+#include "sql/plan/routine_program.h"
 
 namespace tessera {
 
@@ -68,7 +69,9 @@ std::string format_case(const Texts& operands) {
     case ExpressionKind::kParameter:
       return fmt::format("${}", node.index + 1);
     case ExpressionKind::kCall:
-      return format_call(node.function->name, operands);
+      if (!is_routine_call(node)) return format_call(node.function->name, operands);
+      return format_call(std::string(node.children[1]->value.get_string()),
+                         Texts(operands.begin() + kRoutineCallPrefixSize, operands.end()));
     case ExpressionKind::kSessionCall:
       return format_call(node.session_function->name, operands);
     case ExpressionKind::kCast:

@@ -59,6 +59,7 @@ class PlanExecution final : public StatementExecution {
     context_.work_memory = std::min(options.work_memory, options.memory_limit / 2);
     context_.spill_storage = options.spill_storage;
     context_.spill_quota = create_spill_quota(options.temp_file_limit);
+    context_.is_within_computation = options.is_within_computation;
     context_.plan = plan_.get();
     context_.dispatcher = &dispatcher;
     context_.services = &services;

@@ -31,6 +31,8 @@ struct ExecutionOptions {
   SpillStorage* spill_storage = nullptr;
   // The bytes of temporary files before 53400, counted like `memory_limit`. Negative: no limit.
   int64_t temp_file_limit = -1;
+  // The caller is a Computation, which charges and interrupts the steps of this execution too.
+  bool is_within_computation = false;
   // See point_execution.h.
   bool allows_point_plan = true;
 };

@@ -129,6 +129,8 @@ struct ScalarFunction : FunctionSignature {
   bool reads_types = false;
   // The implementation returns an array of the results, or NULL for none.
   bool returns_set = false;
+  // The size of the arguments does not bound its time.
+  bool can_be_long = false;
   // Input functions produce the result, so the binder tests the constraints of its type.
   bool parses_result = false;
   // Set if this operator tests compare_values(left, right), which is also the order of the key

@@ -54,6 +54,10 @@ inline constexpr std::string_view kMissingArbiterMessage =
 // aggregate over the sorted records, whose first fields are its arguments. The sort keys are an
 // array of encode_aggregate_sort_key.
 inline constexpr std::string_view kRunAggregate = "run aggregate";
+// (encoded proto::RoutineProgram, the routine's name, its inputs...): see routine_runner.h. The
+// second is for a routine that is not IMMUTABLE.
+inline constexpr std::string_view kRunRoutine = "run routine";
+inline constexpr std::string_view kRunStableRoutine = "run stable routine";
 // (date): the cast for a comparison. A date beyond the range of timestamps gives a value between
 // the last timestamp and infinity.
 inline constexpr std::string_view kDateAsTimestamp = "date as timestamp";

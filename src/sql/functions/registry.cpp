@@ -34,6 +34,7 @@ const RegistryBuilder& get_registry() {
     register_array_subscripts(builder);
     register_collecting_aggregates(builder);
     register_comparison_operators(builder);
+    register_routine_runner(builder);
     register_integer_functions(builder);
     register_float_functions(builder);
     register_json_access_functions(builder);

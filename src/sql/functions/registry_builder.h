@@ -151,6 +151,7 @@ void register_json_constructors(RegistryBuilder& builder);
 void register_json_path_functions(RegistryBuilder& builder);
 void register_jsonb_operators(RegistryBuilder& builder);
 void register_numeric_functions(RegistryBuilder& builder);
+void register_routine_runner(RegistryBuilder& builder);
 void register_string_functions(RegistryBuilder& builder);
 void register_pattern_functions(RegistryBuilder& builder);
 void register_datetime_functions(RegistryBuilder& builder);

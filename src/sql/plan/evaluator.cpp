@@ -203,6 +203,7 @@ class Evaluator {
     Arguments arguments;
     if (evaluate_arguments(node, arguments) && function.is_strict) return {};
     Computation::throw_if_interrupted();
+    if (context_.rejects_long_calls && function.can_be_long) throw LongCall();
     reject_long_call(arguments);
     if (function.reads_types) return call_with_types(node, arguments);
     if (call_log_ == nullptr || function.volatility != Volatility::kVolatile) {

@@ -64,15 +64,11 @@ void propagate_used_columns(PlanNode& node, std::vector<bool> is_used) {
 }
 
 // `node` can be null.
-void collect_session_calls(const PlanNodePtr& node, std::vector<const Expression*>& calls) {
+void visit_tree_expressions(const PlanNodePtr& node,
+                            absl::FunctionRef<void(const Expression&)> visitor) {
   if (!node) return;
-  for_each_expression(node->operation, [&](const ExpressionPtr& expression) {
-    if (!expression->contains_kind(ExpressionKind::kSessionCall)) return;
-    visit_expression(*expression, [&](const Expression& part) {
-      if (part.kind == ExpressionKind::kSessionCall) calls.push_back(&part);
-    });
-  });
-  for (const PlanNodePtr& input : node->inputs) collect_session_calls(input, calls);
+  for_each_expression(node->operation, [&](const ExpressionPtr& root) { visitor(*root); });
+  for (const PlanNodePtr& input : node->inputs) visit_tree_expressions(input, visitor);
 }
 
 }  // namespace
@@ -190,12 +186,22 @@ void for_each_expression(PlanOperation& operation,
              operation);
 }
 
+void visit_plan_expressions(const StatementPlan& plan,
+                            absl::FunctionRef<void(const Expression&)> visitor) {
+  visit_tree_expressions(plan.root, visitor);
+  for (const Subquery& subquery : plan.subqueries) visit_tree_expressions(subquery.root, visitor);
+  for (const CtePlan& cte : plan.ctes) visit_tree_expressions(cte.root, visitor);
+}
+
 std::vector<const Expression*> list_session_calls(const StatementPlan& plan) {
   std::vector<const Expression*> calls;
   if (!plan.has_session_calls) return calls;
-  collect_session_calls(plan.root, calls);
-  for (const Subquery& subquery : plan.subqueries) collect_session_calls(subquery.root, calls);
-  for (const CtePlan& cte : plan.ctes) collect_session_calls(cte.root, calls);
+  visit_plan_expressions(plan, [&](const Expression& root) {
+    if (!root.contains_kind(ExpressionKind::kSessionCall)) return;
+    visit_expression(root, [&](const Expression& part) {
+      if (part.kind == ExpressionKind::kSessionCall) calls.push_back(&part);
+    });
+  });
   return calls;
 }
 

@@ -17,6 +17,10 @@ Overloaded(Visitors...) -> Overloaded<Visitors...>;
 // Calls `visitor` for each expression that `operation` evaluates, except null ones.
 void for_each_expression(PlanOperation& operation, absl::FunctionRef<void(ExpressionPtr&)> visitor);
 
+// The same for the operations of all trees of `plan`.
+void visit_plan_expressions(const StatementPlan& plan,
+                            absl::FunctionRef<void(const Expression&)> visitor);
+
 // Returns the kSessionCall expressions of all trees of `plan`.
 std::vector<const Expression*> list_session_calls(const StatementPlan& plan);
 

@@ -6,6 +6,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
+#include "catalog/routines.h"
 #include "common/sql_error.h"
 #include "sql/functions/quoting.h"
 #include "sql/functions/registry.h"
@@ -236,6 +237,20 @@ bool mentions_object(std::string_view text, uint32_t oid) {
   });
 }
 
+bool reaches_object(const RelationDescriptor& owner, std::string_view text, uint32_t oid) {
+  return mentions_object(text, oid) ||
+         std::ranges::any_of(owner.references, [&](const ObjectReference& reference) {
+           return mentions_object(text, reference.oid) &&
+                  std::ranges::count(list_callee_oids(reference.encoded_routine), oid) > 0;
+         });
+}
+
+bool index_mentions_object(const IndexDescriptor& index, uint32_t oid) {
+  return mentions_object(index.predicate, oid) ||
+         std::ranges::any_of(
+             index.keys, [&](const IndexKey& key) { return mentions_object(key.expression, oid); });
+}
+
 RelationDescriptor copy_binding_inputs(const RelationDescriptor& owner, std::string_view text) {
   RelationDescriptor copy{.version = std::min<uint64_t>(owner.version, 1),
                           .name = owner.name,
@@ -276,9 +291,15 @@ void add_function_reference(const RelationDescriptor& function, RelationDescript
                                 .oid = function.oid,
                                 .kind = RelationKind::kRoutine,
                                 .definition = RoutineDefinition{}};
-  const auto reference = std::ranges::find(owner.references, function.oid, &ObjectReference::oid);
-  (reference != owner.references.end() ? *reference : owner.references.emplace_back(function.oid))
-      .encoded_routine = encode_relation_descriptor(needs_only_name ? name : function);
+  const auto found = std::ranges::find(owner.references, function.oid, &ObjectReference::oid);
+  std::string& copy =
+      (found != owner.references.end() ? *found : owner.references.emplace_back(function.oid))
+          .encoded_routine;
+  std::optional<RoutineLinks> links;
+  if (!copy.empty()) links = decode_relation_descriptor(copy).get_routine().links;
+  copy = encode_relation_descriptor(needs_only_name ? name
+                                    : links         ? replace_links(function, std::move(links))
+                                                    : function);
 }
 
 ObjectReference make_relation_reference(const RelationDescriptor& relation) {

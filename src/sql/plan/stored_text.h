@@ -86,6 +86,9 @@ bool mentions_column(std::string_view text, uint32_t column_index);
 bool mentions_whole_row(std::string_view text);
 bool mentions_function(std::string_view text);
 bool mentions_object(std::string_view text, uint32_t oid);
+// The same for a text of `owner`, but also through the RoutineLinks of its functions.
+bool reaches_object(const RelationDescriptor& owner, std::string_view text, uint32_t oid);
+bool index_mentions_object(const IndexDescriptor& index, uint32_t oid);
 
 // Returns all of `owner` that binding its stored expression `text` can read. It lacks the functions
 // of other expressions, which can be better matches for a call.
@@ -94,7 +97,7 @@ RelationDescriptor copy_binding_inputs(const RelationDescriptor& owner, std::str
 // Keeps the named type of `type`, if it has one, available to the stored text of `owner`.
 void add_named_type_reference(DataType used_type, RelationDescriptor& owner);
 // Adds or replaces the copy of `function` in `owner`. A bound body gets only the name, because
-// bodies can call each other.
+// bodies can call each other. A copy keeps its RoutineLinks, on which index entries depend.
 void add_function_reference(const RelationDescriptor& function, RelationDescriptor& owner);
 ObjectReference make_relation_reference(const RelationDescriptor& relation);
 // An entry needs no reference to itself or to its own indexes.

@@ -293,7 +293,7 @@ def test_endless_function_is_stopped(database, result_type, body, expected):
         "SELECT upper('a')",
         "CREATE FUNCTION concat(text, VARIADIC anyarray) RETURNS text LANGUAGE sql AS 'SELECT $1'",
         "CREATE FUNCTION f(int) RETURNS bool RETURN true; ALTER TABLE calls ADD CHECK (f(id));"
-        + define_function("f(int) RETURNS bool", "PERFORM 1; RETURN true;"),
+        + define_function("f(int) RETURNS bool", "PERFORM FROM calls; RETURN true;"),
         "CREATE FUNCTION f() RETURNS calls RETURN NULL::calls; CREATE VIEW v AS SELECT * FROM f();"
         "ALTER TABLE calls DROP id",
     ],

@@ -4,14 +4,24 @@
 
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/enums.h"
+#include "coordinator/commands/ddl/routine_links.h"
 #include "coordinator/commands/ddl/schema_change_runner.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/truncate.h"
 #include "coordinator/commands/indexes/index_ddl.h"
 #include "coordinator/schema/catalog/stale_names.h"
+#include "sql/parser/ast_schema_change.h"
 
 namespace tessera {
 namespace {
+
+// `statement` creates a table or an index, or is a schema change.
+bool can_define_row_expressions(const ast::Statement& statement) {
+  const auto* change = std::get_if<ast::SchemaChangeStatement>(&statement.node);
+  return change == nullptr || std::holds_alternative<ast::AlterStatement>(change->change->node) ||
+         std::holds_alternative<ast::CreateDomainStatement>(change->change->node) ||
+         std::holds_alternative<ast::CreateSchemaStatement>(change->change->node);
+}
 
 Task<std::optional<std::string_view>> dispatch_definition(SessionContext& session,
                                                           TransactionBlock& block,
@@ -27,6 +37,7 @@ Task<std::optional<std::string_view>> dispatch_definition(SessionContext& sessio
       if (type && type->kind == RelationKind::kType)
         co_await session.access.require_privilege(type, kUsagePrivilege);
     }
+    if (can_define_row_expressions(statement)) co_await link_definition_routines(session);
   }
   if (const auto* create = std::get_if<ast::CreateTableStatement>(&statement.node)) {
     session.transaction.check_writable("CREATE TABLE");

@@ -165,10 +165,19 @@ std::string encode_domain_function(RelationDescriptor function) {
     // domain, which could change them again.
     auto& definition = std::get<RoutineDefinition>(function.definition);
     definition.body.clear();
+    definition.links.reset();
     function.version = 0;
     remove_unused_references(function);
   }
-  if (!uses_only_enums()) {
+  const std::optional<RoutineLinks>& links = function.get_routine().links;
+  const auto has_only_enums = [](const std::string& callee) {
+    const RelationDescriptor entry = decode_relation_descriptor(callee);
+    return entry.kind == RelationKind::kType
+               ? is_enum_type(entry.get_defined_type())
+               : std::ranges::all_of(list_used_types(entry), is_enum_type);
+  };
+  if (!uses_only_enums() ||
+      (links && !std::ranges::all_of(links->encoded_callees, has_only_enums))) {
     throw SqlError(SqlState::kFeatureNotSupported,
                    "a function with a domain or a composite type is not supported in a domain");
   }

@@ -1,5 +1,6 @@
 #include "catalog/entry_types.h"
 #include "catalog/object_dependencies.h"
+#include "catalog/routines.h"
 #include "coordinator/commands/ddl/alter_table.h"
 #include "coordinator/commands/ddl/composite_types.h"
 #include "coordinator/commands/ddl/distribution.h"
@@ -11,6 +12,7 @@
 #include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/commands/indexes/index_ddl.h"
 #include "coordinator/schema/locks/definition_locks.h"
+#include "sql/binder/domains.h"
 #include "sql/functions/quoting.h"
 #include "sql/plan/stored_text.h"
 #include "types/type_dependencies.h"
@@ -23,6 +25,17 @@ uint32_t get_mentioned_oid(const RelationDescriptor& entry) {
   return entry.kind == RelationKind::kRoutine ? entry.oid : make_type_identity(entry).oid;
 }
 
+// Whether `user` has the type of `entry` in its definition, or in the body of one of its functions.
+bool uses_or_links_type(const RelationDescriptor& user, const RelationDescriptor& entry) {
+  const TypeId type = user.get_defined_type();
+  const RelationDescriptor owner =
+      is_domain_type(type) ? make_domain_table(get_domain_definition(type)) : user;
+  return uses_entry_type(user, entry) ||
+         std::ranges::any_of(owner.references, [&](const ObjectReference& reference) {
+           return std::ranges::count(list_callee_oids(reference.encoded_routine), entry.oid) > 0;
+         });
+}
+
 // Returns the actions that drop the columns of `table` that have or compute the type of `entry`.
 std::vector<ast::AlterAction> list_column_drops(const RelationDescriptor& table,
                                                 const RelationDescriptor& entry,
@@ -31,7 +44,7 @@ std::vector<ast::AlterAction> list_column_drops(const RelationDescriptor& table,
   std::vector<ast::AlterAction> actions;
   for (const ColumnDescriptor& column : table.columns) {
     if (get_type_oid(find_named_type(column.type)) != oid &&
-        !(column.is_generated && mentions_object(column.default_expression, oid))) {
+        !(column.is_generated && reaches_object(table, column.default_expression, oid))) {
       continue;
     }
     cascade.add_dependent(
@@ -63,7 +76,7 @@ bool drops_temporary_distribution(const RelationDescriptor& table, const Relatio
 Task<> drop_table_expressions(SessionContext& session, DescriptorPtr table,
                               const RelationDescriptor& entry, DropCascade& cascade) {
   const uint32_t oid = get_mentioned_oid(entry);
-  const auto has_type = [&](const std::string& text) { return mentions_object(text, oid); };
+  const auto has_type = [&](const std::string& text) { return reaches_object(*table, text, oid); };
   const std::string object = describe_entry(entry);
   for (uint32_t position = table->indexes.size(); position-- > 0;) {
     const IndexDescriptor& index = table->indexes[position];
@@ -96,8 +109,10 @@ Task<> drop_table_expressions(SessionContext& session, DescriptorPtr table,
 
 Task<> drop_domain_checks(SessionContext& session, DescriptorPtr domain,
                           const RelationDescriptor& entry, DropCascade& cascade) {
-  for (const DomainCheck& check : get_domain_definition(domain->get_defined_type()).checks) {
-    if (!mentions_object(check.expression, get_mentioned_oid(entry))) continue;
+  const DomainDefinition& definition = get_domain_definition(domain->get_defined_type());
+  const RelationDescriptor table = make_domain_table(definition);
+  for (const DomainCheck& check : definition.checks) {
+    if (!reaches_object(table, check.expression, get_mentioned_oid(entry))) continue;
     cascade.add_dependent("constraint " + check.name, describe_entry(entry));
     const ast::AlterAction action{.kind = ast::AlterAction::Kind::kDropConstraint,
                                   .name = check.name};
@@ -120,7 +135,7 @@ bool survives_drop(const RelationDescriptor& dependent, const RelationDescriptor
   if (!is_domain_type(dependent.get_defined_type())) return true;
   const DomainDefinition& domain = get_domain_definition(dependent.get_defined_type());
   const uint32_t oid = get_mentioned_oid(entry);
-  return (uses_entry_type(dependent, entry) || entry.kind == RelationKind::kRoutine) &&
+  return (uses_or_links_type(dependent, entry) || entry.kind == RelationKind::kRoutine) &&
          get_type_oid(find_named_type(domain.base_type)) != oid &&
          !mentions_object(domain.default_expression, oid) &&
          !mentions_object(domain.default_expression, entry.oid);
@@ -130,7 +145,7 @@ Task<> drop_type_uses(SessionContext& session, const RelationDescriptor& entry,
                       const std::set<uint32_t>& dropped_oids, DropCascade& cascade) {
   const auto is_user = [&](const RelationDescriptor& user) {
     return !dropped_oids.contains(user.oid) &&
-           (uses_entry_type(user, entry) || entry.kind == RelationKind::kRoutine);
+           (uses_or_links_type(user, entry) || entry.kind == RelationKind::kRoutine);
   };
   const std::vector<DescriptorPtr> users = co_await lock_dependents(session, entry, is_user);
   for (const DescriptorPtr& listed : users) {

@@ -5,6 +5,7 @@
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/domains.h"
 #include "coordinator/commands/ddl/object_lookup.h"
+#include "coordinator/commands/ddl/routine_links.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/commands/indexes/index_ddl.h"
@@ -112,6 +113,63 @@ Task<> validate_queries(SessionContext& session, DescriptorPtr entry,
   }
 }
 
+RelationDescriptor make_text_owner(const RelationDescriptor& entry) {
+  const TypeId type = entry.get_defined_type();
+  return is_domain_type(type) ? make_domain_table(get_domain_definition(type)) : entry;
+}
+
+std::string& get_function_copy(RelationDescriptor& owner, uint32_t oid) {
+  return std::ranges::find(owner.references, oid, &ObjectReference::oid)->encoded_routine;
+}
+
+// Returns the OIDs of the copies in `owner` that are the function `oid`, or have it in their links.
+std::vector<uint32_t> list_outdated_copies(const RelationDescriptor& owner, uint32_t oid) {
+  std::vector<uint32_t> oids;
+  for (const ObjectReference& reference : owner.references) {
+    if (reference.encoded_routine.empty()) continue;
+    if (reference.oid == oid ||
+        std::ranges::count(list_callee_oids(reference.encoded_routine), oid) > 0)
+      oids.push_back(reference.oid);
+  }
+  return oids;
+}
+
+// Whether a check, an index or a generated column of `table` calls the function `oid`.
+bool has_row_expression_call(const RelationDescriptor& table, uint32_t oid) {
+  return std::ranges::any_of(table.check_constraints,
+                             [&](const CheckConstraint& check) {
+                               return mentions_object(check.expression, oid);
+                             }) ||
+         std::ranges::any_of(
+             table.indexes,
+             [&](const IndexDescriptor& index) { return index_mentions_object(index, oid); }) ||
+         std::ranges::any_of(table.columns, [&](const ColumnDescriptor& column) {
+           return column.is_generated && mentions_object(column.default_expression, oid);
+         });
+}
+
+// Replaces the copy of the function `oid` in a table, or in the result of make_domain_table, after
+// a change of `changed_function`.
+Task<> replace_copy(SessionContext& session, uint32_t oid, DescriptorPtr changed_function,
+                    RelationDescriptor& owner) {
+  DescriptorPtr function = changed_function;
+  if (oid != function->oid) {
+    function = co_await session.catalog.lock_entry(session.catalog.make_oid_key(oid),
+                                                   EntryLock::kReference);
+  }
+  RelationDescriptor copy = *function;
+  if (has_row_expression_call(owner, oid)) {
+    const RelationDescriptor old_copy = decode_relation_descriptor(get_function_copy(owner, oid));
+    std::vector<std::string> schemas =
+        old_copy.get_routine().links.value_or(RoutineLinks()).search_path;
+    schemas.push_back(changed_function->schema);
+    copy = co_await link_routine(session, function, std::move(schemas));
+  }
+  get_function_copy(owner, oid) = owner.kind == RelationKind::kType
+                                      ? encode_domain_function(std::move(copy))
+                                      : encode_relation_descriptor(copy);
+}
+
 SqlError make_body_rename_error(std::string_view object, const RelationDescriptor& routine) {
   return {SqlState::kFeatureNotSupported,
           "changing a name of {} is not supported, because the unquoted body of {} uses it", object,
@@ -122,38 +180,32 @@ SqlError make_body_rename_error(std::string_view object, const RelationDescripto
 
 Task<> update_function_users(SessionContext& session, DescriptorPtr function,
                              bool is_schema_renamed) {
-  const auto make_text_owner = [](const RelationDescriptor& entry) {
-    const TypeId type = entry.get_defined_type();
-    return is_domain_type(type) ? make_domain_table(get_domain_definition(type)) : entry;
-  };
   const auto is_user = [&](const RelationDescriptor& entry) {
-    return std::ranges::any_of(
-        make_text_owner(entry).references, [&](const ObjectReference& reference) {
-          return reference.oid == function->oid && !reference.encoded_routine.empty();
-        });
+    return !list_outdated_copies(make_text_owner(entry), function->oid).empty();
   };
   for (DescriptorPtr user : co_await lock_dependents(session, *function, is_user)) {
     // The update of a domain changes its tables.
     if (session.catalog.has_changed_entry(*user))
       user = co_await session.catalog.find_object(user->oid);
     RelationDescriptor changed = make_text_owner(*user);
-    if (!is_schema_renamed) reject_new_overload(changed, *function);
-    preserve_call_names(changed, *function);
-    const auto has_call = [&](const std::string* text) {
-      return mentions_object(*text, function->oid);
-    };
-    if (user->kind != RelationKind::kRoutine &&
-        std::ranges::any_of(list_query_texts(changed), has_call))
-      hide_added_fields(changed, *function);
-    add_function_reference(*function, changed);
+    const std::vector<uint32_t> oids = list_outdated_copies(changed, function->oid);
+    if (std::ranges::count(oids, function->oid) > 0) {
+      if (!is_schema_renamed) reject_new_overload(changed, *function);
+      preserve_call_names(changed, *function);
+      const auto has_call = [&](const std::string* text) {
+        return mentions_object(*text, function->oid);
+      };
+      if (user->kind != RelationKind::kRoutine &&
+          std::ranges::any_of(list_query_texts(changed), has_call))
+        hide_added_fields(changed, *function);
+    }
     if (user->kind != RelationKind::kTable && user->kind != RelationKind::kType) {
+      add_function_reference(*function, changed);
       if (changed != *user) co_await session.catalog.replace_entry(*user, std::move(changed));
       continue;
     }
-    if (user->kind == RelationKind::kType)
-      add_function_reference(decode_relation_descriptor(encode_domain_function(*function)),
-                             changed);
-    // A check or an index needs a body that can be inlined.
+    for (const uint32_t oid : oids) co_await replace_copy(session, oid, function, changed);
+    // A check or an index needs a body that runs without a session.
     co_await run_unauthorized_binding(session, [&](BindingContext context) {
       // The statement's functions would replace the domain's copies.
       if (user->kind == RelationKind::kType) context.tables = {};
@@ -165,12 +217,11 @@ Task<> update_function_users(SessionContext& session, DescriptorPtr function,
       continue;
     }
     DomainDefinition domain = get_domain_definition(user->get_defined_type());
-    const std::pair copy(function->oid, encode_domain_function(*function));
-    if (std::ranges::count(domain.functions, copy) > 0) continue;
-    for (auto& stored : domain.functions) {
-      if (stored.first == function->oid) stored = copy;
-    }
-    co_await replace_type(session, user, *user, intern_domain_type(std::move(domain)));
+    const auto old_functions = domain.functions;
+    for (auto& [oid, encoded_routine] : domain.functions)
+      encoded_routine = get_function_copy(changed, oid);
+    if (domain.functions != old_functions)
+      co_await replace_type(session, user, *user, intern_domain_type(std::move(domain)));
   }
 }
 

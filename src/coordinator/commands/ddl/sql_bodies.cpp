@@ -3,7 +3,7 @@
 #include "catalog/routines.h"
 #include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/dependencies.h"
-#include "coordinator/routines/procedural/interpreter.h"
+#include "coordinator/routines/procedural/session_interpreter.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/body_binder.h"
@@ -25,9 +25,10 @@ void validate_result_columns(const RelationDescriptor& routine,
 Task<> validate_string_body(SessionContext& session, const RelationDescriptor& entry,
                             std::span<const DataType> parameter_types) {
   const auto routine = co_await procedural::compile_stored_routine(session, entry);
-  procedural::Interpreter interpreter(
-      session, *routine, {.definition = &entry.get_routine(), .parameter_types = parameter_types});
-  co_await interpreter.prepare_variables({});
+  procedural::SessionInterpreter interpreter(
+      session, *routine,
+      {.signature = {.definition = &entry.get_routine(), .parameter_types = parameter_types}});
+  co_await interpreter.prepare_call({});
   std::shared_ptr<const CompiledStatement> query;
   for (const auto& [node, number] : std::get<procedural::Block>(routine->syntax.body.node).body) {
     const auto* command = std::get_if<procedural::SqlCommand>(&node);

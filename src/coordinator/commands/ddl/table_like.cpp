@@ -4,6 +4,7 @@
 #include "catalog/entry_types.h"
 #include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
+#include "coordinator/commands/ddl/routine_links.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "sql/binder/collation.h"
@@ -36,6 +37,7 @@ Task<> lock_used_types(SessionContext& session, const RelationDescriptor& table)
     names.push_back({.schema = function.schema, .name = function.name, .is_function = true});
   }
   co_await session.catalog.lock_definition_types(names);
+  co_await link_definition_routines(session);
 }
 
 std::vector<ast::Option> list_sequence_options(const SequenceDefinition& sequence) {

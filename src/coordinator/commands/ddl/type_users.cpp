@@ -208,6 +208,8 @@ Task<std::vector<DescriptorPtr>> replace_type(SessionContext& session, Descripto
                                               RelationDescriptor changed, TypeId type) {
   changed.definition = TypeEntry{type};
   entry = co_await session.catalog.replace_entry(*entry, std::move(changed));
+  // The links of a function have copies of the types in its body.
+  co_await update_function_users(session, entry);
   co_return co_await update_type_users(session, std::move(entry));
 }
 

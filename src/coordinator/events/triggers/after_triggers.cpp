@@ -1,5 +1,6 @@
 #include "coordinator/events/triggers/after_triggers.h"
 
+#include "coordinator/routines/procedural/session_evaluator.h"
 #include "coordinator/routines/procedural/trigger_call.h"
 #include "coordinator/state/session_context.h"
 
@@ -16,7 +17,7 @@ Task<> run_statement_triggers(SessionContext& session, const TriggerEvents& even
     const BoundTrigger& trigger = events.triggers->triggers[index];
     if (!events.functions[index] || !trigger.matches_type(timing, event)) continue;
     if (trigger.condition &&
-        !(co_await procedural::ScalarEvaluator(session).evaluate_expression(*trigger.condition))
+        !(co_await procedural::SessionEvaluator(session).evaluate_expression(*trigger.condition))
              .is_true())
       continue;
     co_await events.functions[index]->call_function(event, {});
@@ -41,9 +42,8 @@ bool TriggerGroups::has_open_group(const RelationDescriptor& table, TriggerType 
 
 bool AfterTriggers::is_enabled(size_t trigger_index, TriggerType kind) const {
   const TriggerSet& triggers = *events_.triggers;
-  return events_.functions[trigger_index] &&
-         triggers.triggers[trigger_index].matches_type(kind,
-                                                       triggers.get_row_events(triggers.events));
+  return events_.functions[trigger_index] && triggers.triggers[trigger_index].matches_type(
+                                                 kind, triggers.get_row_events(triggers.events));
 }
 
 bool AfterTriggers::has_row_trigger() const {

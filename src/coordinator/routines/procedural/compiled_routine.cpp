@@ -55,7 +55,7 @@ Task<std::shared_ptr<CompiledRoutine>> load_routine(SessionContext& session,
 }
 
 void share_statement(SessionContext& session, CompiledRoutine& routine, const EmbeddedSql& sql,
-                     std::shared_ptr<const CachedStatement> statement) {
+                     std::shared_ptr<const SessionStatement> statement) {
   CompiledRoutine::SharedStatement& shared = routine.statements[&sql];
   const size_t weight = std::max(
       shared.weight, get_uncharged_size(*statement->compiled) / PlanCache::kPlanBytesPerTextByte);

@@ -1,23 +1,104 @@
-// The statements of Interpreter on cursors, which are those of the session.
+// The statements of SessionInterpreter on cursors, and the queries of its loops.
 
+#include "coordinator/execution/cursor_row_sink.h"
 #include "coordinator/execution/cursor_types.h"
-#include "coordinator/routines/procedural/interpreter.h"
+#include "coordinator/routines/procedural/session_interpreter.h"
 
 namespace tessera::procedural {
+namespace {
 
-Task<Portal> Interpreter::create_cursor_portal(VariableIndex cursor,
-                                               std::span<const EmbeddedSql> arguments) {
+// Returns how many rows a loop reads from its query at once.
+size_t choose_fetch_row_count(const CompiledStatement& query, bool is_first_fetch,
+                              bool can_end_transaction) {
+  // PostgreSQL's counts, which are visible if the query locks rows or has side effects.
+  constexpr size_t kFirstVisibleFetchRowCount = 10;
+  constexpr size_t kLaterVisibleFetchRowCount = 50;
+  if (query.find_node<ast::SelectStatement>() == nullptr) return kNoRowLimit;
+  // With a limit, such a plan would buffer its rows a second time.
+  if (!query.plan->takes_locks && !can_suspend_plan(*query.plan)) return kNoRowLimit;
+  if (!query.plan->takes_locks && !query.plan->has_session_calls) return kBatchRowCount;
+  if (can_end_transaction) return 1;
+  return is_first_fetch ? kFirstVisibleFetchRowCount : kLaterVisibleFetchRowCount;
+}
+
+}  // namespace
+
+// The query of a running loop, and the rows that it has returned.
+class SessionInterpreter::LoopQuery final : public LoopRows {
+ public:
+  LoopQuery(SessionInterpreter& owner, Portal portal) : owner_(owner), portal_(std::move(portal)) {
+    session_.portals->attach_to_savepoint(portal_);
+    owner.loop_queries_.push_back(this);
+  }
+  LoopQuery(const LoopQuery&) = delete;
+  LoopQuery& operator=(const LoopQuery&) = delete;
+  ~LoopQuery() override { owner_.loop_queries_.pop_back(); }
+
+  Task<bool> read_rows(RowBatch& batch) override {
+    if (!fetched_rows_) {
+      if (read_count_ == cursor_.get_rows().get_row_count()) {
+        co_await fill_cursor(choose_fetch_row_count(*portal_.statement->compiled, read_count_ == 0,
+                                                    owner_.can_end_transaction_));
+      }
+      const size_t row_count = cursor_.get_rows().get_row_count() - read_count_;
+      if (row_count == 0) co_return false;
+      read_count_ += row_count;
+      fetched_rows_ = cursor_.move_position({.count = static_cast<int64_t>(row_count)});
+    }
+    if (!co_await fetched_rows_->read_rows(batch, kNoRowLimit)) fetched_rows_.reset();
+    co_return true;
+  }
+  [[nodiscard]] const std::vector<ResultColumn>& get_columns() const override {
+    return cursor_.get_columns();
+  }
+  // Appends at most `row_count` rows to the cursor.
+  Task<> fill_cursor(size_t row_count) {
+    CursorRowSink sink(session_, portal_, cursor_);
+    co_await owner_.runner_.run_portal(portal_, sink, row_count);
+  }
+
+ private:
+  SessionInterpreter& owner_;
+  SessionContext& session_ = owner_.session_;
+  Portal portal_;
+  Cursor cursor_{{.can_scroll = false}, create_cursor_spool(session_), session_.memory_account};
+  size_t read_count_ = 0;
+  // The last of those rows, until read_rows has returned all of them.
+  std::unique_ptr<StatementExecution> fetched_rows_;
+};
+
+Task<std::unique_ptr<LoopRows>> SessionInterpreter::open_loop_rows(const Loop::Control& control) {
+  const auto* cursor_loop = std::get_if<CursorLoop>(&control);
+  if (cursor_loop != nullptr &&
+      !session_variables_.get_value({.variable = cursor_loop->cursor}).value.is_null())
+    session_.cursors.check_name_is_unused(get_cursor_name(cursor_loop->cursor));
+  Task<Portal> creation = cursor_loop != nullptr
+                              ? create_cursor_portal(cursor_loop->cursor, cursor_loop->arguments)
+                              : runner_.create_portal(std::get<QueryLoop>(control).query);
+  Portal portal = co_await creation;
+  if (!portal.statement->compiled->returns_rows)
+    throw SqlError(SqlState::kInvalidCursorDefinition,
+                   "cannot open a statement that returns no rows as cursor");
+  co_return std::make_unique<LoopQuery>(*this, std::move(portal));
+}
+
+Task<> SessionInterpreter::materialize_loop_queries() {
+  for (LoopQuery* query : loop_queries_) co_await query->fill_cursor(kNoRowLimit);
+}
+
+Task<Portal> SessionInterpreter::create_cursor_portal(VariableIndex cursor,
+                                                      std::span<const EmbeddedSql> arguments) {
   // NOLINTNEXTLINE(bugprone-unchecked-optional-access): the parser has checked it.
   const BoundCursor& declaration = *routine_.variables[cursor].cursor;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const Target parameter{.variable = declaration.parameters[index]};
-    co_await sql_.assign_expression(parameter, arguments[index]);
+    co_await runner_.assign_expression(parameter, arguments[index]);
   }
-  co_return co_await sql_.create_portal(declaration.query);
+  co_return co_await runner_.create_portal(declaration.query);
 }
 
-std::string Interpreter::get_cursor_name(VariableIndex cursor) {
-  const TypedValue name = variables_.get_value({.variable = cursor});
+std::string SessionInterpreter::get_cursor_name(VariableIndex cursor) {
+  const TypedValue name = session_variables_.get_value({.variable = cursor});
   const std::string& variable_name = routine_.variables[cursor].name;
   if (name.type.id != TypeId::kRefcursor) {
     throw SqlError(SqlState::kDatatypeMismatch,
@@ -29,15 +110,15 @@ std::string Interpreter::get_cursor_name(VariableIndex cursor) {
   return std::string(name.value.get_string());
 }
 
-Task<Interpreter::Jump> Interpreter::run_statement(const Open& open) {
+Task<> SessionInterpreter::open_cursor(const Open& open) {
   const Target target{.variable = open.cursor};
-  if (variables_.get_value(target).value.is_null()) {
+  if (session_variables_.get_value(target).value.is_null()) {
     const TypedValue name{
         Value::from_string(fmt::format("<unnamed portal {}>", ++session_.unnamed_cursor_count)),
         TypeId::kRefcursor};
-    co_await variables_.assign_value(target, name);
+    co_await session_variables_.assign_value(target, name);
   }
-  Portal portal = co_await (open.query ? sql_.create_portal(*open.query)
+  Portal portal = co_await (open.query ? runner_.create_portal(*open.query)
                                        : create_cursor_portal(open.cursor, open.arguments));
   const CompiledStatement& query = *portal.statement->compiled;
   if (query.find_node<ast::SelectStatement>() == nullptr) {
@@ -52,11 +133,10 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Open& open) {
       .can_scroll = option != ScrollOption::kNoScroll && !query.plan->takes_locks};
   session_.transaction.get_speculation().require_interactive();
   co_await session_.commands->declare_cursor(portal, declaration);
-  sql_.end_statement();
-  co_return Jump{};
+  runner_.end_statement();
 }
 
-Task<Interpreter::Jump> Interpreter::run_statement(const Fetch& fetch) {
+Task<> SessionInterpreter::fetch_from_cursor(const Fetch& fetch) {
   using enum Fetch::Direction;
   using Kind = ast::FetchStatement::Kind;
   ast::FetchStatement statement{
@@ -65,7 +145,7 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Fetch& fetch) {
       .kind = fetch.direction == kRelative ? Kind::kRelative : Kind::kAbsolute,
       .count = fetch.is_all ? INT64_MAX : 1};
   if (fetch.count) {
-    const Value count = co_await sql_.evaluate_as_type(*fetch.count, TypeId::kInt4);
+    const Value count = co_await runner_.evaluate_as_type(*fetch.count, TypeId::kInt4);
     if (count.is_null())
       throw SqlError(SqlState::kNullValueNotAllowed,
                      "relative or absolute cursor position is null");
@@ -81,20 +161,19 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Fetch& fetch) {
   }
   const auto rows = convert_cursor_rows(co_await session_.commands->move_cursor(statement),
                                         types.casts, session_.transaction.get_format_context());
-  sql_.end_statement();
+  runner_.end_statement();
   row_count_ = rows->get_affected_row_count();
   if (!statement.is_move) {
     const Row row = (co_await read_first_row(*rows)).value_or(Row());
-    co_await variables_.assign_row(fetch.targets, row, types.columns);
+    co_await session_variables_.assign_row(fetch.targets, row, types.columns);
   }
   set_found(row_count_ > 0);
-  co_return Jump{};
 }
 
-Task<Interpreter::Jump> Interpreter::run_statement(const Close& close) {
+Task<> SessionInterpreter::close_cursor(const Close& close) {
   session_.transaction.get_speculation().require_interactive();
   session_.cursors.close_cursor(get_cursor_name(close.cursor));
-  co_return Jump{};
+  co_return;
 }
 
 }  // namespace tessera::procedural

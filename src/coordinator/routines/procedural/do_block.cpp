@@ -1,6 +1,6 @@
 #include "coordinator/routines/procedural/do_block.h"
 
-#include "coordinator/routines/procedural/interpreter.h"
+#include "coordinator/routines/procedural/session_interpreter.h"
 #include "sql/procedural/parser.h"
 
 namespace tessera {
@@ -23,9 +23,9 @@ Task<> run_do_block(SessionContext& session, const ast::DoStatement& statement) 
                                         .result = procedural::Signature::Result::kVoid};
   const auto parse_body = [&] { return parse_routine(statement.body, signature); };
   const auto routine = co_await procedural::compile_routine(session, signature.name, parse_body);
-  procedural::Interpreter interpreter(session, *routine, {});
-  co_await interpreter.prepare_variables({});
-  co_await interpreter.run_body();
+  procedural::SessionInterpreter interpreter(session, *routine, {});
+  co_await interpreter.prepare_call({});
+  co_await interpreter.run_call();
 }
 
 }  // namespace tessera

@@ -4,7 +4,7 @@
 
 #include "catalog/routines.h"
 #include "coordinator/execution/function_snapshots.h"
-#include "coordinator/routines/procedural/interpreter.h"
+#include "coordinator/routines/procedural/session_interpreter.h"
 #include "coordinator/routines/routine_environment.h"
 #include "sql/plan/plan_traversal.h"
 #include "types/array.h"
@@ -34,7 +34,7 @@ bool has_only_one_call(const StatementPlan& plan) {
 
 Task<Value> compute_aggregate(SessionContext& session, const UserFunction::Aggregation& aggregation,
                               const Value& rows) {
-  procedural::ScalarEvaluator evaluator(session);
+  procedural::SessionEvaluator evaluator(session);
   Row& parameters = evaluator.get_parameters();
   Value state = co_await evaluator.evaluate_expression(*aggregation.initial_state);
   const Expression* step =
@@ -72,17 +72,17 @@ Task<Value> run_stored_routine(SessionContext& session, const RelationDescriptor
   RoutineEnvironment environment(session, entry);
   if (has_environment) co_await environment.enter_routine();
   const auto routine = co_await procedural::load_routine(session, entry);
-  procedural::Interpreter interpreter(
+  procedural::SessionInterpreter interpreter(
       session, *routine,
       {.caller = definition.is_function() ? StatementCaller::kPlan : StatementCaller::kCommand,
        .is_atomic = definition.is_function() || has_environment || routine->syntax.is_sql,
-       .definition = &definition,
-       .parameter_types = call.parameter_types,
-       .result_type = call.value_type,
+       .signature = {.definition = &definition,
+                     .parameter_types = call.parameter_types,
+                     .result_type = call.value_type},
        .snapshot = snapshot,
        .max_row_count = max_row_count});
-  co_await interpreter.prepare_variables(arguments);
-  co_return (co_await interpreter.run_body()).value;
+  co_await interpreter.prepare_call(arguments);
+  co_return (co_await interpreter.run_call()).value;
 }
 
 Task<Value> call_user_function(SessionContext& session, const UserFunction& function,

@@ -5,7 +5,7 @@
 #include "coordinator/events/event_queue.h"
 #include "coordinator/events/triggers/text_vector_trigger.h"
 #include "coordinator/execution/function_snapshots.h"
-#include "coordinator/routines/procedural/interpreter.h"
+#include "coordinator/routines/procedural/session_interpreter.h"
 #include "coordinator/routines/routine_environment.h"
 #include "types/array.h"
 
@@ -78,22 +78,22 @@ Task<procedural::TypedValue> StoredTrigger::run_function(TriggerType event,
           : StatementSnapshot{
                 0, session_.transaction.get_distributed_transaction().get_savepoint_id()};
   const bool inherits_snapshot = definition.volatility != 'v';
-  procedural::Interpreter interpreter(session_, *routine_,
-                                      {.caller = StatementCaller::kPlan,
-                                       .is_atomic = true,
-                                       .definition = &definition,
-                                       .result_type = TypeId::kTrigger,
-                                       .snapshot = inherits_snapshot ? &snapshot : nullptr});
+  procedural::SessionInterpreter interpreter(
+      session_, *routine_,
+      {.caller = StatementCaller::kPlan,
+       .is_atomic = true,
+       .signature = {.definition = &definition, .result_type = TypeId::kTrigger},
+       .snapshot = inherits_snapshot ? &snapshot : nullptr});
   session_.statement->transition_tables = transition_tables_.get();
   ++session_.statement->trigger_depth;
-  co_await interpreter.prepare_variables({});
+  co_await interpreter.prepare_call({});
   for (procedural::VariableIndex index = 0;
        const procedural::Variable& variable : routine_->syntax.variables) {
     if (variable.origin == procedural::Variable::Origin::kTrigger)
       interpreter.get_variables().set_value(index, get_variable(variable.name, event, row));
     ++index;
   }
-  co_return co_await interpreter.run_body();
+  co_return co_await interpreter.run_call();
 }
 
 procedural::TypedValue StoredTrigger::get_variable(std::string_view name, TriggerType event,

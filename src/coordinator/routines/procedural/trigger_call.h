@@ -2,7 +2,7 @@
 
 #include "coordinator/events/triggers/transition_tables.h"
 #include "coordinator/routines/procedural/compiled_routine.h"
-#include "coordinator/routines/procedural/scalar_evaluator.h"
+#include "coordinator/routines/procedural/session_evaluator.h"
 
 namespace tessera {
 

@@ -152,6 +152,9 @@ class SessionCatalog : public CatalogStore {
   [[nodiscard]] std::span<const DescriptorPtr> get_definition_types() const {
     return definition_types_;
   }
+  void replace_definition_type(size_t index, DescriptorPtr entry) {
+    definition_types_[index] = std::move(entry);
+  }
   void clear_definition_types() { definition_types_.clear(); }
 
   // Calls `lock` for the relation, or with `name.is_type` the type, that `name` means once it is

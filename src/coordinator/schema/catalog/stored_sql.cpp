@@ -11,25 +11,6 @@
 
 namespace tessera {
 
-std::vector<DescriptorPtr> list_type_entries(const RelationDescriptor& table) {
-  std::vector<DescriptorPtr> entries;
-  std::set<TypeId> visited_types;
-  for (std::vector<TypeId> pending_types = list_used_types(table); !pending_types.empty();) {
-    const TypeId type = pending_types.back();
-    pending_types.pop_back();
-    if (!visited_types.insert(type).second) continue;
-    // A printed expression casts a value of a domain to the base type.
-    std::ranges::copy(list_component_types(type), std::back_inserter(pending_types));
-    const auto entry = std::make_shared<RelationDescriptor>();
-    entry->kind = RelationKind::kType;
-    entry->schema = get_type_identity(type).schema;
-    entry->name = get_type_identity(type).name;
-    entry->definition = TypeEntry{type};
-    entries.push_back(entry);
-  }
-  return entries;
-}
-
 std::string format_stored_type(DataType type) {
   const TypeId declared_type = type.get_declared_type();
   const bool is_array = is_array_type(declared_type);

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "catalog/entry_types.h"
 #include "catalog/relation_descriptor.h"
 #include "runtime/task.h"
 #include "sql/binder/binding_context.h"
@@ -12,9 +13,6 @@ namespace tessera {
 
 class SessionCatalog;
 
-// Returns entries for the named types that the stored expressions of `table` can name.
-std::vector<std::shared_ptr<const RelationDescriptor>> list_type_entries(
-    const RelationDescriptor& table);
 // Returns a name that denotes exactly `type` in any session.
 std::string format_stored_type(DataType type);
 // Parses the stored `text` of `table` so that storing it again gives the same references.

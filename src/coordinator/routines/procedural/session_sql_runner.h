@@ -8,41 +8,22 @@
 #include "coordinator/execution/command_runner.h"
 #include "coordinator/execution/row_sink.h"
 #include "coordinator/routines/procedural/compiled_routine.h"
-#include "coordinator/routines/procedural/variable_store.h"
+#include "coordinator/routines/procedural/session_evaluator.h"
 
 namespace tessera::procedural {
 
-struct SqlResult {
-  // The statement that has run last. Null for an empty text.
-  std::shared_ptr<const CompiledStatement> compiled;
-  // The rows returned or modified.
-  uint64_t row_count = 0;
-  // Empty if there is none.
-  Row first_row;
-};
-
 // Compiles and runs the SQL of a routine at the innermost level of the session's statement stack.
-// The variables of a static statement become its parameters, so it is planned once for their types.
-class EmbeddedSqlRunner {
+class SessionSqlRunner final : public EmbeddedSqlRunner {
  public:
-  EmbeddedSqlRunner(SessionContext& session, CommandRunner& commands, CompiledRoutine& routine,
-                    VariableStore& variables, ScalarEvaluator& evaluator)
-      : session_(session),
+  SessionSqlRunner(SessionContext& session, CommandRunner& commands, CompiledRoutine& routine,
+                   VariableStore& variables, SessionEvaluator& evaluator)
+      : EmbeddedSqlRunner(routine.syntax, variables, evaluator),
+        session_(session),
         commands_(commands),
-        routine_(routine),
-        variables_(variables),
-        evaluator_(evaluator),
+        compiled_routine_(routine),
+        session_evaluator_(evaluator),
         compiler_(commands.get_compiler()),
         plan_charge_(session.memory_account) {}
-
-  Task<TypedValue> evaluate_expression(const EmbeddedSql& sql);
-  // The same without a coroutine. Returns nothing, and has no effect, if it needs one.
-  std::optional<TypedValue> try_evaluate_arithmetic(const EmbeddedSql& sql);
-  Task<Value> evaluate_as_type(const EmbeddedSql& sql, DataType type);
-  Task<> assign_expression(const Target& target, const EmbeddedSql& sql);
-  // `target` is an array, jsonb or a row.
-  Task<> assign_element(const Target& target, std::span<const Indirection> subscripts,
-                        const EmbeddedSql& value_sql);
 
   // Both return a portal that has not started. The second runs the earlier statements of a text
   // that has several.
@@ -67,7 +48,7 @@ class EmbeddedSqlRunner {
   // A static statement or an expression, as this call of the routine uses it.
   struct StatementUse {
     // Never null. Other calls can share it.
-    std::shared_ptr<const CachedStatement> cached;
+    std::shared_ptr<const SessionStatement> cached;
     // SessionCatalog::get_generation when `cached` was known to be current.
     uint64_t catalog_generation = 0;
     // Null until a portal needs it. It is private, because a portal can plan it again with
@@ -87,24 +68,25 @@ class EmbeddedSqlRunner {
 
   // Returns the entry of `statements_`, which starts with the routine's shared statement. The
   // reference is valid until a call for another `sql`.
-  StatementUse& get_statement(const EmbeddedSql& sql);
-  // Stores the current values in `parameters`. Returns false if `cached` needs compile_statement.
-  // `unread_arrays` get NULL.
-  bool try_bind_parameters(const CachedStatement& cached, Row& parameters,
-                           std::span<const SimpleExpression::ElementRead> unread_arrays = {}) const;
-  // Sets the parameters of SimpleExpression::element_root, if that avoids the copy of an array.
-  bool try_bind_elements(const CachedStatement& cached);
-  Task<> parse_statement(const EmbeddedSql& sql, CachedStatement& cached);
-  Task<> compile_statement(const EmbeddedSql& sql, StatementUse& use);
+  StatementUse& get_use(const EmbeddedSql& sql);
+  const CachedStatement& get_statement(const EmbeddedSql& sql) override {
+    return *get_use(sql).cached;
+  }
+  Task<> compile_statement(const EmbeddedSql& sql) override;
+  Task<SqlResult> run_expression(const EmbeddedSql& sql, Row parameters) override {
+    return read_first_row(get_use(sql).create_portal(std::move(parameters)), /*max_row_count=*/2,
+                          /*is_expression=*/true);
+  }
+  Task<SqlResult> run_assignment(const Indirection* site, SyntaxBuilder build_syntax,
+                                 const std::vector<DataType>& types, Row parameters) override;
   // Charges the newly compiled `statement` in place of the one that `charged_size` is for.
   void charge_statement(const PreparedStatement& statement, size_t& charged_size);
   Task<uint64_t> dispatch_portal(Portal& portal, RowSink& sink, size_t max_row_count);
 
   SessionContext& session_;
   CommandRunner& commands_;
-  CompiledRoutine& routine_;
-  VariableStore& variables_;
-  ScalarEvaluator& evaluator_;
+  CompiledRoutine& compiled_routine_;
+  SessionEvaluator& session_evaluator_;
   StatementCompiler& compiler_;
   absl::flat_hash_map<const EmbeddedSql*, StatementUse> statements_;
   // For assign_element, by the first subscript.
@@ -115,8 +97,5 @@ class EmbeddedSqlRunner {
 
 // Returns the argument of run_portal for a caller that needs only `max_row_count` rows.
 size_t choose_row_limit(const Portal& portal, size_t max_row_count);
-
-// Adds `line` as the last line of the context of `error`.
-void append_error_context(SqlError& error, std::string_view line);
 
 }  // namespace tessera::procedural

@@ -1,4 +1,4 @@
-#include "coordinator/routines/procedural/raise.h"
+#include "sql/routines/raise.h"
 
 #include <set>
 
@@ -88,12 +88,6 @@ size_t get_error_size(const SqlError& error) {
     if (option.field != nullptr) byte_count += (error.*option.field).size();
   }
   return byte_count;
-}
-
-NoticeSeverity get_notice_severity(Raise::Level level) {
-  using enum NoticeSeverity;
-  constexpr NoticeSeverity kSeverities[] = {kDebug, kLog, kInfo, kNotice, kWarning};
-  return kSeverities[static_cast<size_t>(level)];
 }
 
 std::string get_error_field(const SqlError& error, GetDiagnostics::ItemKind kind) {

@@ -1,17 +1,16 @@
-#include "coordinator/routines/procedural/simple_expression.h"
+#include "sql/routines/simple_expression.h"
 
 #include "sql/functions/internal_functions.h"
 
 namespace tessera::procedural {
 namespace {
 
-ExpressionPtr find_simple_expression(const CompiledStatement& compiled) {
-  const StatementPlan* plan = compiled.plan.get();
-  if (plan == nullptr || !compiled.relations.empty() || !plan->subqueries.empty() ||
-      !plan->ctes.empty() || plan->has_session_calls || plan->result_columns.size() != 1)
+ExpressionPtr find_simple_expression(const StatementPlan& plan) {
+  if (!plan.subqueries.empty() || !plan.ctes.empty() || plan.has_session_calls ||
+      plan.result_columns.size() != 1)
     return nullptr;
-  const auto* project = std::get_if<ProjectNode>(&plan->root->operation);
-  const PlanNode& source = project != nullptr ? *plan->root->inputs[0] : *plan->root;
+  const auto* project = std::get_if<ProjectNode>(&plan.root->operation);
+  const PlanNode& source = project != nullptr ? *plan.root->inputs[0] : *plan.root;
   const auto* values = std::get_if<ValuesNode>(&source.operation);
   if (values == nullptr || values->rows.size() != 1) return nullptr;
   if (project == nullptr) return values->rows[0][0];
@@ -66,10 +65,9 @@ ExpressionPtr replace_element_reads(const ExpressionPtr& root, size_t parameter_
 }  // namespace
 
 std::shared_ptr<const SimpleExpression> analyze_simple_expression(
-    const CompiledStatement& compiled, std::span<const DataType> parameter_types) {
-  SimpleExpression simple{find_simple_expression(compiled)};
-  // Only a statement is authorized.
-  if (!simple.root || !compiled.relation_uses.empty()) return nullptr;
+    const StatementPlan& plan, std::span<const DataType> parameter_types) {
+  SimpleExpression simple{find_simple_expression(plan)};
+  if (!simple.root) return nullptr;
   simple.is_arithmetic = is_arithmetic_expression(*simple.root);
   // The assignment would apply a type modifier to the new element.
   if (const std::optional<uint32_t> index = find_appended_parameter(simple.root);

@@ -1,4 +1,4 @@
-#include "coordinator/routines/procedural/routine_result.h"
+#include "sql/routines/routine_result.h"
 
 #include "sql/functions/casts.h"
 #include "types/array.h"
@@ -45,13 +45,13 @@ void ResultSet::append_value(Value value) {
   values_.push_back(std::move(value));
 }
 
-void ResultSet::start_attempt(const CompiledStatement& compiled) {
-  columns_ = compiled.result_columns;
+void ResultSet::start_query(std::span<const ResultColumn> columns) {
+  columns_ = columns;
   target_types_ = match_result_columns(columns_, type_, *routine_);
   earlier_value_count_ = values_.size();
 }
 
-Task<> ResultSet::finish_rows(RowBatch& batch) {
+Task<> ResultSet::append_rows(RowBatch& batch) {
   const bool has_fields = target_types_.size() != 1 || target_types_[0] != type_;
   for (size_t row_index = 0; row_index < batch.get_row_count(); ++row_index) {
     const std::span<Value> row = batch.get_row(row_index);
@@ -63,11 +63,6 @@ Task<> ResultSet::finish_rows(RowBatch& batch) {
     }
     append_value(has_fields ? make_array(row) : std::move(row[0]));
   }
-}
-
-bool ResultSet::try_discard_rows() {
-  values_.resize(earlier_value_count_);
-  return true;
 }
 
 }  // namespace tessera::procedural

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/state/session_context.h"
+#include "sql/binder/binding_context.h"
 #include "sql/executor/execution_context.h"
 
 namespace tessera::procedural {
@@ -28,16 +28,15 @@ class ScalarEvaluator {
   };
 
   // `builtin_conversions`, if any, keeps the conversions between built-in types for the later
-  // evaluators of this event loop.
-  explicit ScalarEvaluator(SessionContext& session,
-                           std::vector<Conversion>* builtin_conversions = nullptr);
+  // evaluators of this thread.
+  explicit ScalarEvaluator(std::vector<Conversion>* builtin_conversions)
+      : builtin_conversions_(builtin_conversions) {}
+  virtual ~ScalarEvaluator() = default;
 
-  // Call it after anything that can change the session's settings or end its transaction.
-  void reload_settings();
   // The caller sets these before evaluate_expression.
   Row& get_parameters() { return context_.parameters; }
   // `expression` has no column and no subquery.
-  Task<Value> evaluate_expression(const Expression& expression);
+  virtual Task<Value> evaluate_expression(const Expression& expression) = 0;
   // The same if is_arithmetic_expression holds.
   Value evaluate_arithmetic(const Expression& expression) {
     context_.membership_indexes.clear();
@@ -52,13 +51,22 @@ class ScalarEvaluator {
   Task<Value> convert_fields(Row fields, std::span<const DataType> types, TypeId target);
   // `source` is not NULL.
   Task<std::string> format_text(const TypedValue& source);
-
- private:
   // Returns null if the value must be converted through its text.
   ExpressionPtr find_or_bind_conversion(DataType source, DataType target);
 
-  SessionContext& session_;
+ protected:
+  [[nodiscard]] virtual BindingContext create_binding_context() const = 0;
+  // Precedes each conversion to `domain`, whose checks can call functions.
+  virtual Task<> authorize_domain(TypeId /*domain*/) { co_return; }
+  // Clears the caches that were built from earlier parameters.
+  void clear_parameter_caches() {
+    context_.membership_indexes.clear();
+    context_.sorted_arrays.clear();
+  }
+
   ExecutionContext context_;
+
+ private:
   std::vector<Conversion>* const builtin_conversions_;
   std::vector<Conversion> conversions_;
 };

@@ -1,6 +1,6 @@
 // The statements of Interpreter that give a routine's result.
 
-#include "coordinator/routines/procedural/interpreter.h"
+#include "sql/routines/interpreter.h"
 #include "types/array.h"
 
 namespace tessera::procedural {
@@ -47,17 +47,7 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Return& statement) {
 }
 
 Task<Interpreter::Jump> Interpreter::run_statement(const ReturnQuery& statement) {
-  Portal portal = co_await sql_.create_portal(statement.query);
-  if (!portal.statement->compiled->returns_rows)
-    match_result_columns({}, call_.result_type, *call_.definition);
-  const size_t max_row_count =
-      choose_row_limit(portal, call_.definition->returns_set ? call_.max_row_count : 1);
-  if (const CompiledStatement& query = *portal.statement->compiled;
-      query.find_node<ast::SelectStatement>() != nullptr) {
-    const bool can_survive_error = protected_block_count_ > 0 && !query.plan->takes_locks;
-    portal.use = can_survive_error ? PortalUse::kRowsUntilError : PortalUse::kFirstRows;
-  }
-  row_count_ = co_await sql_.run_portal(portal, result_set_, max_row_count);
+  row_count_ = co_await append_query_rows(statement.query);
   set_found(row_count_ > 0);
   co_return Jump{};
 }
@@ -82,14 +72,14 @@ TypedValue Interpreter::take_result() {
   if (type.id == TypeId::kVoid) return {routine_.is_sql ? Value() : Value::from_string(""), type};
   if (routine_.is_sql) {
     if (!values.empty() && !values[0].is_null()) return {values[0], type};
-    if (call_.caller == StatementCaller::kPlan) return {{}, type};
+    if (call_.definition->is_function()) return {{}, type};
     throw SqlError(SqlState::kInternalError, "procedure returned null record");
   }
   if (std::optional<TypedValue> outputs = collect_outputs()) return std::move(*outputs);
   SqlError error(SqlState::kFunctionExecutedNoReturnStatement,
                  "control reached end of {} without RETURN",
                  type.id == TypeId::kTrigger ? "trigger procedure" : "function");
-  error.context = "PL/pgSQL function " + compiled_.display_name;
+  error.context = "PL/pgSQL function " + parsed_.display_name;
   throw SqlError(std::move(error));
 }
 

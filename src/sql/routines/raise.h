@@ -1,6 +1,7 @@
 #pragma once
 
-#include "coordinator/routines/procedural/embedded_sql_runner.h"
+#include "common/memory_account.h"
+#include "sql/routines/embedded_sql_runner.h"
 
 namespace tessera::procedural {
 
@@ -9,9 +10,6 @@ Task<SqlError> evaluate_raise(const Raise& raise, EmbeddedSqlRunner& sql,
                               ScalarEvaluator& evaluator, std::shared_ptr<MemoryAccount> account);
 // Returns the bytes of the texts of `error`.
 size_t get_error_size(const SqlError& error);
-
-// `level` is not kException.
-NoticeSeverity get_notice_severity(Raise::Level level);
 
 // Returns an item of GET STACKED DIAGNOSTICS.
 std::string get_error_field(const SqlError& error, GetDiagnostics::ItemKind kind);

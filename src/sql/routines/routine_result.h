@@ -1,7 +1,7 @@
 #pragma once
 
-#include "coordinator/execution/row_sink.h"
-#include "coordinator/routines/procedural/scalar_evaluator.h"
+#include "common/pool_charge.h"
+#include "sql/routines/scalar_evaluator.h"
 
 namespace tessera::procedural {
 
@@ -11,24 +11,20 @@ std::vector<DataType> match_result_columns(std::span<const ResultColumn> columns
                                            const RoutineDefinition& routine);
 
 // Collects the values of RETURN NEXT and the rows of RETURN QUERY, within the memory budget.
-class ResultSet final : public RowSink {
+class ResultSet {
  public:
-  ResultSet(SessionContext& session, ScalarEvaluator& evaluator, DataType type,
-            const RoutineDefinition* routine)
-      : evaluator_(evaluator),
-        type_(type),
-        routine_(routine),
-        charge_(session.loop.get_memory_pool()) {}
+  ResultSet(ScalarEvaluator& evaluator, DataType type, const RoutineDefinition* routine,
+            SharedMemoryPool* pool)
+      : evaluator_(evaluator), type_(type), routine_(routine), charge_(pool) {}
 
   void append_value(Value value);
   [[nodiscard]] const Row& get_values() const { return values_; }
 
-  void start_attempt(const CompiledStatement& compiled) override;
-  bool try_write_rows(RowBatch& batch, bool /*has_more*/) override {
-    return batch.get_row_count() == 0;
-  }
-  Task<> finish_rows(RowBatch& batch) override;
-  bool try_discard_rows() override;
+  // Precedes the rows of a query. `columns` must outlive the calls of append_rows.
+  void start_query(std::span<const ResultColumn> columns);
+  Task<> append_rows(RowBatch& batch);
+  // Removes the rows since start_query.
+  void discard_rows() { values_.resize(earlier_value_count_); }
 
  private:
   ScalarEvaluator& evaluator_;

@@ -1,37 +1,37 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <span>
 #include <vector>
 
-#include "coordinator/routines/procedural/scalar_evaluator.h"
+#include "common/pool_charge.h"
 #include "sql/procedural/syntax_tree.h"
+#include "sql/routines/scalar_evaluator.h"
 #include "types/defined_types.h"
+#include "types/record_type_scope.h"
 
 namespace tessera::procedural {
+
+inline bool is_enum_or_domain(TypeId type) { return is_enum_type(type) || is_domain_type(type); }
 
 // The variables of one call of a routine. A variable of type `record` has the type of its last
 // value.
 class VariableStore {
  public:
-  VariableStore(SessionContext& session, const Routine& routine, ScalarEvaluator& evaluator)
-      : session_(session),
-        routine_(routine),
-        evaluator_(evaluator),
-        charge_(session.loop.get_memory_pool()) {}
+  // The values are charged to `pool`, unless that is null.
+  VariableStore(const Routine& routine, ScalarEvaluator& evaluator, SharedMemoryPool* pool)
+      : routine_(routine), evaluator_(evaluator), charge_(pool) {}
+  virtual ~VariableStore() = default;
 
   // Looks up the declared types. Call it first. It reads and fills
-  // CompiledRoutine::builtin_types.
+  // ParsedRoutine::builtin_types.
   Task<> resolve_types(std::span<const DataType> parameter_types, DataType result_type,
                        std::span<DataType> builtin_types);
   // Whether DDL of any session can have changed a declared type, such as a table's row type.
-  [[nodiscard]] bool needs_type_refresh() const {
-    return has_named_types_ && catalog_stamp_ != session_.catalog.get_stamp();
-  }
+  [[nodiscard]] virtual bool needs_type_refresh() const { return false; }
   // Converts the variables to the current versions of their declared types.
-  Task<> refresh_types();
+  virtual Task<> refresh_types() { co_return; }
 
   TypedValue get_value(const Target& target);
   [[nodiscard]] DataType get_type(const Target& target) const;
@@ -58,43 +58,39 @@ class VariableStore {
   Task<> assign_row(const TargetList& targets, std::span<const Value> row,
                     const std::vector<ResultColumn>& columns);
 
- private:
-  void add_byte_count(size_t added_count, size_t removed_count);
-  TypeId intern_row_type(const std::vector<ResultColumn>& columns);
+ protected:
   Task<DataType> resolve_type(const Variable& variable, DataType& builtin_type);
-  // Returns the type that the declaration of a row variable names now, if DDL has changed or
-  // dropped its declared type and that is another one. `current_type` is the declared type's last
-  // version.
-  Task<std::optional<DataType>> find_replacing_type(VariableIndex index, DataType current_type);
-  // As in PostgreSQL, a row keeps its type after such a replacement, until it is assigned as a
-  // whole.
+  // For a type that is not built in.
+  virtual Task<DataType> look_up_type(const TypeReference& reference) = 0;
+  // As in PostgreSQL, a row keeps its type after DDL has replaced the declared one, until it is
+  // assigned as a whole.
   [[nodiscard]] bool has_replaced_type(VariableIndex index) const {
     const TypeId type = declared_types_[index].id;
     return is_composite_type(type) && is_composite_type(values_[index].type.id) &&
            get_type_oid(type) != get_type_oid(values_[index].type.id);
   }
+
+  const Routine& routine_;
+  ScalarEvaluator& evaluator_;
+  // Both are parallel to Routine::variables.
+  std::vector<DataType> declared_types_;
+  std::vector<TypedValue> values_;
+  RecordTypeReferences record_types_;
+  size_t parameter_count_ = 0;
+  bool has_named_types_ = false;
+
+ private:
+  void add_byte_count(size_t added_count, size_t removed_count);
+  TypeId intern_row_type(const std::vector<ResultColumn>& columns);
   // Throws 42703 if the row has no such field, and 55000 for a `record` without a value.
   [[nodiscard]] size_t find_field_index(const Target& target) const;
   [[nodiscard]] DataType get_field_type(VariableIndex variable, size_t field_index) const {
     return get_record_fields(values_[variable].type.id)[field_index].type;
   }
 
-  SessionContext& session_;
-  const Routine& routine_;
-  ScalarEvaluator& evaluator_;
-  // Both are parallel to Routine::variables.
-  std::vector<DataType> declared_types_;
-  std::vector<TypedValue> values_;
   // The elements of the arrays that try_set_element has changed since they were last read, from
   // subscript 1. They replace `values_`.
   absl::flat_hash_map<VariableIndex, Row> expanded_arrays_;
-  RecordTypeReferences record_types_;
-  // The row variables whose declaration has named no type at the last refresh.
-  absl::flat_hash_set<VariableIndex> unresolved_variables_;
-  size_t parameter_count_ = 0;
-  bool has_named_types_ = false;
-  // Taken before the last lookup of `declared_types_`.
-  SessionCatalog::Stamp catalog_stamp_ = session_.catalog.get_stamp();
   // The last argument and result of intern_row_type.
   std::vector<ResultColumn> row_columns_;
   TypeId row_type_ = TypeId::kNone;

@@ -1,30 +1,10 @@
 // The loops of Interpreter.
 
-#include <absl/cleanup/cleanup.h>
-
-#include "coordinator/execution/cursor_row_sink.h"
-#include "coordinator/routines/procedural/interpreter.h"
+#include "sql/routines/interpreter.h"
 #include "types/array.h"
 #include "types/defined_types.h"
 
 namespace tessera::procedural {
-namespace {
-
-// Returns how many rows a loop reads from its query at once.
-size_t choose_fetch_row_count(const CompiledStatement& query, bool is_first_fetch,
-                              bool can_end_transaction) {
-  // PostgreSQL's counts, which are visible if the query locks rows or has side effects.
-  constexpr size_t kFirstVisibleFetchRowCount = 10;
-  constexpr size_t kLaterVisibleFetchRowCount = 50;
-  if (query.find_node<ast::SelectStatement>() == nullptr) return kNoRowLimit;
-  // With a limit, such a plan would buffer its rows a second time.
-  if (!query.plan->takes_locks && !can_suspend_plan(*query.plan)) return kNoRowLimit;
-  if (!query.plan->takes_locks && !query.plan->has_session_calls) return kBatchRowCount;
-  if (can_end_transaction) return 1;
-  return is_first_fetch ? kFirstVisibleFetchRowCount : kLaterVisibleFetchRowCount;
-}
-
-}  // namespace
 
 Task<Interpreter::Jump> Interpreter::run_statement(const Loop& loop) {
   LoopState state{loop};
@@ -79,52 +59,26 @@ Task<> Interpreter::run_loop(const IntegerLoop& control, LoopState& state) {
   }
 }
 
-Task<> Interpreter::read_loop_rows(LoopQuery& query, size_t row_count) {
-  CursorRowSink sink(session_, query.portal, query.cursor);
-  co_await sql_.run_portal(query.portal, sink, row_count);
-}
-
 Task<> Interpreter::run_loop(const QueryLoop& control, LoopState& state) {
-  co_await run_query_loop(co_await sql_.create_portal(control.query), control.targets, state);
-}
-
-Task<> Interpreter::run_query_loop(Portal portal, const TargetList& targets, LoopState& state) {
-  if (!portal.statement->compiled->returns_rows)
-    throw SqlError(SqlState::kInvalidCursorDefinition,
-                   "cannot open a statement that returns no rows as cursor");
-  LoopQuery query{std::move(portal), Cursor({.can_scroll = false}, create_cursor_spool(session_),
-                                            session_.memory_account)};
-  session_.portals->attach_to_savepoint(query.portal);
-  loop_queries_.push_back(&query);
-  const absl::Cleanup remove_query = [this] { loop_queries_.pop_back(); };
-  RowBatch batch;
-  for (size_t read_count = 0;;) {
-    if (read_count == query.cursor.get_rows().get_row_count()) {
-      co_await read_loop_rows(query, choose_fetch_row_count(*query.portal.statement->compiled,
-                                                            read_count == 0, can_end_transaction_));
-    }
-    const size_t row_count = query.cursor.get_rows().get_row_count() - read_count;
-    read_count += row_count;
-    // As in PostgreSQL, an empty result sets the targets to NULL.
-    if (read_count == 0) co_await variables_.assign_row(targets, {}, query.cursor.get_columns());
-    if (row_count == 0) co_return;
-    const auto rows = query.cursor.move_position({.count = static_cast<int64_t>(row_count)});
-    for (bool has_more = true; has_more;) {
-      has_more = co_await rows->read_rows(batch, kNoRowLimit);
-      for (size_t index = 0; index < batch.get_row_count(); ++index) {
-        co_await variables_.assign_row(targets, batch.get_row(index), query.cursor.get_columns());
-        if (!co_await run_iteration(state)) co_return;
-      }
-    }
-  }
+  return run_query_loop(control.targets, state);
 }
 
 Task<> Interpreter::run_loop(const CursorLoop& control, LoopState& state) {
-  if (!variables_.get_value({.variable = control.cursor}).value.is_null())
-    session_.cursors.check_name_is_unused(get_cursor_name(control.cursor));
   const TargetList targets{{.variable = control.variable}};
-  co_await run_query_loop(co_await create_cursor_portal(control.cursor, control.arguments), targets,
-                          state);
+  co_await run_query_loop(targets, state);
+}
+
+Task<> Interpreter::run_query_loop(const TargetList& targets, LoopState& state) {
+  const std::unique_ptr<LoopRows> rows = co_await open_loop_rows(state.loop.control);
+  RowBatch batch;
+  while (co_await rows->read_rows(batch)) {
+    for (size_t index = 0; index < batch.get_row_count(); ++index) {
+      co_await variables_.assign_row(targets, batch.get_row(index), rows->get_columns());
+      if (!co_await run_iteration(state)) co_return;
+    }
+  }
+  // As in PostgreSQL, an empty result sets the targets to NULL.
+  if (!state.has_iterated) co_await variables_.assign_row(targets, {}, rows->get_columns());
 }
 
 Task<> Interpreter::run_loop(const ArrayLoop& control, LoopState& state) {

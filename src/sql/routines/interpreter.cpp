@@ -1,28 +1,13 @@
-#include "coordinator/routines/procedural/interpreter.h"
+#include "sql/routines/interpreter.h"
 
 #include <absl/cleanup/cleanup.h>
 
-#include <type_traits>
-
-#include "coordinator/execution/client_error.h"
-#include "coordinator/routines/procedural/raise.h"
+#include "sql/executor/statement_execution.h"
 #include "sql/procedural/conditions.h"
+#include "sql/routines/raise.h"
 
 namespace tessera::procedural {
 namespace {
-
-// Reading the clock costs about as much as a short statement.
-constexpr uint32_t kStepCountPerClockRead = 16;
-
-template <typename Node, typename... Nodes>
-constexpr bool kIsOneOf = (std::is_same_v<Node, Nodes> || ...);
-
-// Whether the statement changes the session only through SQL, which EmbeddedSqlRunner classifies.
-// Any other kind keeps the enclosing statements from starting again.
-template <typename Node>
-constexpr bool kIsUndoable =
-    kIsOneOf<Node, Block, Assignment, If, Case, Loop, Exit, Return, ReturnQuery, Raise, Assert,
-             SqlCommand, Execute, GetDiagnostics>;
 
 // Unless RAISE has thrown it, 0A000 can stand for SQL that PostgreSQL runs. OTHERS must not hide
 // that.
@@ -39,26 +24,9 @@ const ExceptionHandler* find_handler(const Block& block, SqlState sqlstate, bool
 
 }  // namespace
 
-Interpreter::Interpreter(SessionContext& session, CompiledRoutine& routine, const RoutineCall& call)
-    : session_(session),
-      call_(call),
-      compiled_(routine),
-      nonatomic_caller_(session.statement->nonatomic_caller),
-      can_end_transaction_(!call.is_atomic &&
-                           (block_.can_end_in_routine() || nonatomic_caller_ != nullptr)),
-      scope_(session, call.caller),
-      evaluator_(session, &routine.builtin_conversions),
-      variables_(session, routine_, evaluator_),
-      sql_(session, *session.commands, routine, variables_, evaluator_) {
-  session.statement->inherited_snapshot = call.snapshot;
-  session.statement->routine = this;
-  if (session.statement->depth == 1) session.routine_time_slice.restart_slice();
-}
-
-Task<> Interpreter::prepare_variables(std::span<const Value> arguments) {
-  co_await session_.transaction.fix_snapshot();
+Task<> Interpreter::initialize_variables(std::span<const Value> arguments) {
   co_await variables_.resolve_types(call_.parameter_types, call_.result_type,
-                                    compiled_.builtin_types);
+                                    parsed_.builtin_types);
   for (VariableIndex index = 0; !arguments.empty(); ++index) {
     if (!call_.definition->is_input(index)) continue;
     variables_.set_value(index, {arguments.front(), call_.parameter_types[index]});
@@ -68,11 +36,6 @@ Task<> Interpreter::prepare_variables(std::span<const Value> arguments) {
 }
 
 Task<TypedValue> Interpreter::run_body() {
-  // A function in the arguments of CALL must not make the procedure atomic.
-  const absl::Cleanup restore_block = [this, other_statements = block_.get_other_statements()] {
-    if (call_.caller == StatementCaller::kPlan) block_.set_other_statements(other_statements);
-  };
-  block_.mark_several_statements();
   statement_ = &routine_.body;
   try {
     co_await run_statements({&routine_.body, 1});
@@ -85,19 +48,19 @@ Task<TypedValue> Interpreter::run_body() {
   co_return take_result();
 }
 
+template <typename Node>
+Task<Interpreter::Jump> Interpreter::run_statement(const Node& /*node*/) {
+  co_await run_session_statement(*statement_);
+  co_return Jump{};
+}
+
 Task<Interpreter::Jump> Interpreter::run_statements(std::span<const Statement> statements) {
-  const auto start_statement = [this]<typename Node>(const Node& node) {
-    if (!kIsUndoable<Node>) session_.record_irreversible_call();
-    return this->run_statement(node);
-  };
+  const auto start_statement = [this](const auto& node) { return this->run_statement(node); };
   const Statement* const outer_statement = statement_;
   Jump jump;
   // The end of the list is a step too, so that a loop with an empty body yields.
   for (size_t index = 0; jump.kind == Jump::Kind::kNone; ++index) {
-    if (++session_.routine_step_count % kStepCountPerClockRead == 0)
-      co_await session_.routine_time_slice.yield_if_expired();
-    session_.transaction.throw_if_canceled();
-    if (variables_.needs_type_refresh()) co_await variables_.refresh_types();
+    if (!try_begin_step()) co_await begin_step();
     if (index == statements.size()) break;
     statement_ = &statements[index];
     if (const auto* assignment = std::get_if<Assignment>(&statement_->node);
@@ -137,40 +100,30 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Block& block) {
 }
 
 Task<Interpreter::Jump> Interpreter::run_with_handlers(const Block& block) {
-  // No SQL statement can name this savepoint.
-  const std::string savepoint_name;
-  SavepointStack& savepoints = block_.get_savepoints();
-  savepoints.create_savepoint(savepoint_name);
+  begin_subtransaction();
   const ExceptionHandler* handler = nullptr;
   std::unique_ptr<SqlError> failure;
   try {
     ++protected_block_count_;
-    const absl::Cleanup leave_block = [this] {
-      --protected_block_count_;
-      session_.unfinished_command_id = 0;
-    };
+    const absl::Cleanup leave_block = [this] { --protected_block_count_; };
     const Jump jump = co_await run_statements(block.body);
-    savepoints.release_savepoint(savepoint_name);
+    release_subtransaction();
     co_return jump;
   } catch (SqlError& error) {
-    // The rollback of an inner block has failed, so the transaction must abort.
-    if (savepoints.is_empty()) throw;
+    if (!has_subtransaction()) throw;
     complete_error(error);
-    if (!session_.transaction.is_canceled())
+    if (can_handle_error(error, is_error_raised_))
       handler = find_handler(block, error.sqlstate, is_error_raised_);
     if (handler == nullptr) {
-      // An outer rollback or the abort undoes the block.
-      savepoints.release_savepoint(savepoint_name);
+      abandon_subtransaction();
       throw;
     }
     failure = std::make_unique<SqlError>(std::move(error));
   }
   is_error_complete_ = is_error_raised_ = false;
   initialized_variable_ = nullptr;
-  co_await savepoints.roll_back_to_savepoint(savepoint_name);
-  savepoints.release_savepoint(savepoint_name);
-  evaluator_.reload_settings();
-  const AccountCharge error_charge(session_.memory_account, get_error_size(*failure));
+  co_await roll_back_subtransaction();
+  const AccountCharge error_charge(memory_account_, get_error_size(*failure));
   variables_.set_value(block.sqlstate_variable,
                        {Value::from_string(format_sqlstate(failure->sqlstate)), TypeId::kText});
   variables_.set_value(block.sqlerrm_variable,
@@ -241,18 +194,11 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Raise& raise) {
     is_error_complete_ = true;
     throw SqlError(*handled_error_);
   }
-  SqlError report = co_await evaluate_raise(raise, sql_, evaluator_, session_.memory_account);
-  if (raise.level == Raise::Level::kException) {
-    is_error_raised_ = true;
-    // No undo resolves this deadlock, so each attempt would raise it again.
-    if (report.sqlstate == SqlState::kDeadlockDetected) session_.record_irreversible_call();
-    throw SqlError(std::move(report));
-  }
-  report.context = format_context();
-  ++session_.routine_effect_count;
-  session_.send_notice(get_notice_severity(raise.level), report);
-  if (session_.client.is_output_full()) co_await session_.client.flush_output();
-  co_return Jump{};
+  SqlError report = co_await evaluate_raise(raise, sql_, evaluator_, memory_account_);
+  co_await report_raise(raise.level, report);
+  if (raise.level != Raise::Level::kException) co_return Jump{};
+  is_error_raised_ = true;
+  throw SqlError(std::move(report));
 }
 
 Task<Interpreter::Jump> Interpreter::run_statement(const Assert& assertion) {
@@ -268,46 +214,25 @@ Task<Interpreter::Jump> Interpreter::run_statement(const Assert& assertion) {
 
 Task<Interpreter::Jump> Interpreter::run_statement(const SqlCommand& command) {
   const size_t max_row_count = !command.into ? kNoRowLimit : command.into->is_strict ? 2 : 1;
-  Portal portal = co_await sql_.create_portal(command.sql);
+  const SqlResult result = co_await run_command(command, max_row_count);
   const bool is_call = command.kind == SqlCommand::Kind::kCall;
-  TargetList outputs;
-  if (is_call) outputs = co_await sql_.resolve_call_targets(command.sql, portal);
-  Interpreter*& caller = session_.statement->nonatomic_caller;
-  if (can_end_transaction_ && (is_call || command.kind == SqlCommand::Kind::kDo)) caller = this;
-  const absl::Cleanup reset_caller = [&caller] { caller = nullptr; };
-  const SqlResult result = co_await sql_.read_first_row(std::move(portal), max_row_count);
-  const CompiledStatement& compiled = *result.compiled;
-  const bool is_plannable = compiled.syntax->is_plannable();
   if (!is_call && command.kind != SqlCommand::Kind::kDo) row_count_ = result.row_count;
-  if (is_plannable) set_found(row_count_ > 0);
+  if (result.kind != SqlResult::Kind::kUtility) set_found(row_count_ > 0);
   if (command.into) {
-    co_await assign_result(
-        *command.into, result,
-        /*rejects_several_rows=*/is_plannable && compiled.plan->command != CommandKind::kSelect);
-  } else if (is_call) {
-    for (size_t index = 0; index < outputs.size(); ++index) {
-      const TypedValue value{result.first_row[index], compiled.result_columns[index].type};
-      co_await variables_.assign_value(outputs[index], value);
-    }
-  } else if (compiled.returns_rows && command.kind != SqlCommand::Kind::kPerform) {
+    co_await assign_result(*command.into, result,
+                           /*rejects_several_rows=*/result.kind == SqlResult::Kind::kModification);
+  } else if (result.columns && !is_call && command.kind != SqlCommand::Kind::kPerform) {
     SqlError error(SqlState::kSyntaxError, "query has no destination for result data");
-    if (compiled.find_node<ast::SelectStatement>() != nullptr)
+    if (result.kind == SqlResult::Kind::kQuery)
       error.hint = "If you want to discard the results of a SELECT, use PERFORM instead.";
     throw SqlError(std::move(error));
   }
   co_return Jump{};
 }
 
-Task<Interpreter::Jump> Interpreter::run_statement(const Execute& execute) {
-  const SqlResult result = co_await sql_.read_first_row(co_await sql_.create_portal(execute.sql));
-  row_count_ = result.row_count;
-  if (execute.into) co_await assign_result(*execute.into, result, /*rejects_several_rows=*/false);
-  co_return Jump{};
-}
-
 Task<> Interpreter::assign_result(const IntoClause& into, const SqlResult& result,
                                   bool rejects_several_rows) {
-  if (!result.compiled->returns_rows)
+  if (!result.columns)
     throw SqlError(SqlState::kSyntaxError, "INTO used with a command that cannot return data");
   if (into.is_strict && result.row_count == 0)
     throw SqlError(SqlState::kNoDataFound, "query returned no rows");
@@ -315,7 +240,7 @@ Task<> Interpreter::assign_result(const IntoClause& into, const SqlResult& resul
     throw SqlError(SqlState::kTooManyRows, "query returned more than one row")
         .with_hint("Make sure the query returns a single row, or use LIMIT 1.");
   }
-  return variables_.assign_row(into.targets, result.first_row, result.compiled->result_columns);
+  return variables_.assign_row(into.targets, result.first_row, *result.columns);
 }
 
 Task<Interpreter::Jump> Interpreter::run_statement(const GetDiagnostics& diagnostics) {
@@ -336,41 +261,8 @@ Task<Interpreter::Jump> Interpreter::run_statement(const GetDiagnostics& diagnos
   co_return Jump{};
 }
 
-Task<Interpreter::Jump> Interpreter::run_statement(const EndTransaction& statement) {
-  if (!can_end_transaction_)
-    throw SqlError(SqlState::kInvalidTransactionTermination, "invalid transaction termination");
-  if (session_.transaction.has_savepoint()) {
-    throw SqlError(SqlState::kInvalidTransactionTermination,
-                   "cannot {} while a subtransaction is active",
-                   statement.is_commit ? "commit" : "roll back");
-  }
-  for (Interpreter* level = this; level != nullptr; level = level->nonatomic_caller_) {
-    for (LoopQuery* query : level->loop_queries_)
-      co_await level->read_loop_rows(*query, kNoRowLimit);
-  }
-  // The client's statement continues in the new transaction.
-  const int64_t statement_timestamp = session_.transaction.get_statement_timestamp();
-  co_await block_.restart_transaction(statement.is_commit, statement.is_chained);
-  session_.transaction.set_statement_timestamp(statement_timestamp);
-  evaluator_.reload_settings();
-  co_return Jump{};
-}
-
 void Interpreter::set_found(bool is_found) {
   variables_.set_value(routine_.found_variable, {Value::from_bool(is_found), TypeId::kBool});
-}
-
-std::string Interpreter::format_call_stack() const {
-  std::string stack;
-  for (const StatementContext* level = session_.statement; level != nullptr; level = level->outer) {
-    // A routine has no statement while it resolves the types of its variables.
-    if (level->routine == nullptr || level->routine->statement_ == nullptr) continue;
-    if (!stack.empty()) stack += '\n';
-    if (!level->routine_sql.empty())
-      stack += fmt::format("SQL statement \"{}\"\n", level->routine_sql);
-    stack += level->routine->format_context();
-  }
-  return stack;
 }
 
 std::string Interpreter::format_context() const {
@@ -378,7 +270,7 @@ std::string Interpreter::format_context() const {
     return fmt::format(R"(SQL function "{}" statement {})", routine_.scope_entries.front().name,
                        statement_->line_number);
   }
-  const std::string& name = compiled_.display_name;
+  const std::string& name = parsed_.display_name;
   if (initialized_variable_ != nullptr) {
     return fmt::format(
         "PL/pgSQL function {} line {} during statement block local variable initialization", name,
@@ -390,7 +282,7 @@ std::string Interpreter::format_context() const {
 
 void Interpreter::complete_error(SqlError& error) {
   if (std::exchange(is_error_complete_, true)) return;
-  convert_to_client_error(error);
+  translate_error(error);
   append_error_context(error, format_context());
 }
 

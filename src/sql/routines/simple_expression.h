@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/execution/compiled_statement.h"
+#include "sql/plan/plan.h"
 
 namespace tessera::procedural {
 
@@ -22,10 +22,9 @@ struct SimpleExpression {
   std::vector<ElementRead> element_reads{};
 };
 
-// Returns null unless `compiled` has one row and one column, and uses neither the catalog nor the
-// session.
+// Returns null unless `plan` has one row and one column, and makes no session call.
 std::shared_ptr<const SimpleExpression> analyze_simple_expression(
-    const CompiledStatement& compiled, std::span<const DataType> parameter_types);
+    const StatementPlan& plan, std::span<const DataType> parameter_types);
 
 // Whether `root` is small and has only values of a fixed size, so that it cannot stall the loop.
 // It must not be volatile either, because a clock reading needs the locks of earlier increments.

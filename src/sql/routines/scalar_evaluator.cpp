@@ -1,9 +1,6 @@
-#include "coordinator/routines/procedural/scalar_evaluator.h"
+#include "sql/routines/scalar_evaluator.h"
 
-#include "coordinator/routines/procedural/simple_expression.h"
-#include "coordinator/schema/access_control/query_authorization.h"
 #include "sql/binder/expression_builder.h"
-#include "sql/binder/stored_calls.h"
 #include "sql/executor/computation_step.h"
 #include "sql/functions/casts.h"
 #include "types/array.h"
@@ -26,40 +23,6 @@ bool has_version_cast(TypeId source, TypeId target) {
 }
 
 }  // namespace
-
-ScalarEvaluator::ScalarEvaluator(SessionContext& session,
-                                 std::vector<Conversion>* builtin_conversions)
-    : session_(session), builtin_conversions_(builtin_conversions) {
-  context_.functions = session.transaction.create_function_context();
-  context_.memory_limit = kDefaultStatementMemoryLimit;
-  context_.dispatcher = &session.transaction.get_distributed_transaction();
-  context_.services = &session;
-}
-
-void ScalarEvaluator::reload_settings() {
-  context_.services->update_format_context(context_.functions);
-}
-
-Task<Value> ScalarEvaluator::evaluate_expression(const Expression& expression) {
-  // After COMMIT, only a new statement passes a cancellation on to ComputationStep.
-  if (!session_.transaction.has_started()) session_.transaction.begin_statement();
-  // A clock reading would reveal the order of the increments.
-  if (TransactionSpeculation& speculation = session_.transaction.get_speculation();
-      speculation.has_candidates() &&
-      (expression.volatility == Volatility::kVolatile || expression.can_suspend())) {
-    co_await speculation.require_exclusive_locks();
-  }
-  // These were built from earlier parameters.
-  context_.membership_indexes.clear();
-  context_.sorted_arrays.clear();
-  if (expression.can_suspend())
-    co_return co_await evaluate_session_expression(expression, {}, context_);
-  Value result;
-  const auto step = [&] { result = tessera::evaluate_expression(expression, {}, context_); };
-  co_await ComputationStep(context_, step, /*can_be_long=*/expression.node_count > 1 &&
-                                               !is_arithmetic_expression(expression));
-  co_return result;
-}
 
 bool ScalarEvaluator::needs_conversion(const TypedValue& source, DataType target) {
   return (source.type != target && DataType(source.type.id) != target) ||
@@ -85,11 +48,7 @@ Task<Value> ScalarEvaluator::convert_value(TypedValue source, DataType target) {
     if (!source.value.is_null()) source.value = Value::from_string(co_await format_text(source));
     conversion = find_or_bind_conversion(TypeId::kText, target);
   }
-  if (target.domain != TypeId::kNone) {
-    std::vector<RelationUse> uses;
-    record_domain_calls(session_.create_binding_context({}, &uses), target.domain);
-    if (!uses.empty()) co_await authorize_relation_uses(session_, uses);
-  }
+  if (target.domain != TypeId::kNone) co_await authorize_domain(target.domain);
   context_.parameters.assign(1, source.value);
   co_return co_await evaluate_expression(*conversion);
 }
@@ -115,7 +74,7 @@ ExpressionPtr ScalarEvaluator::find_or_bind_conversion(DataType source, DataType
     if (is_same_type(conversion.source, source) && is_same_type(conversion.target, target))
       return conversion.expression;
   }
-  const BindingContext context = session_.create_binding_context({});
+  const BindingContext context = create_binding_context();
   ExpressionBuilder builder(context, {&source, 1},
                             /*allows_undeclared_parameters=*/false);
   const ExpressionPtr operand = builder.build_parameter(/*number=*/1, /*position=*/0);
