@@ -182,7 +182,8 @@ def test_memory_limit_ends_growing_variable(start_cluster, detached_computations
 @pytest.mark.parametrize("tool", ["backup", "pg_dump"])
 def test_restored_table_keeps_its_functions(start_cluster, tmp_path, tool):
     source, target = start_cluster(), start_cluster()
-    source.open_connection().execute("; ".join([SCHEMA, *USES.values()]))
+    domain = "CREATE DOMAIN seat_mask AS int CHECK (count_bits(VALUE) < 3)"
+    source.open_connection().execute("; ".join([SCHEMA, *USES.values(), domain]))
     if tool == "backup":
         source.run_tool("backup", tmp_path / "backup")
         target.run_tool("restore", tmp_path / "backup")
@@ -194,6 +195,7 @@ def test_restored_table_keeps_its_functions(start_cluster, tmp_path, tool):
     assert fetch_value(connection, "INSERT INTO seats VALUES (4, 15) RETURNING sold") == 4
     assert get_sqlstate(connection, "INSERT INTO seats VALUES (5, 5)") == "23505"
     assert get_sqlstate(connection, "INSERT INTO seats VALUES (5, 2147483647)") == "23514"
+    assert get_sqlstate(connection, "SELECT 7::seat_mask") == "23514"
     connection.execute(HELPER.format(2))
     assert fetch_value(connection, LOOKUP.format(2)) == [1]
     target.run_tool("check")

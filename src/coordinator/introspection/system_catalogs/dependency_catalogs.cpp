@@ -115,8 +115,16 @@ class DependencyWriter {
     for (const ObjectReference& reference : owner.references) {
       if (reference.named_type != TypeId::kNone && mentions_object(text, reference.oid))
         add_row(dependent, {kTypeCatalogOid, reference.oid}, kNormal);
-      if (!reference.encoded_routine.empty() && mentions_object(text, reference.oid))
-        add_row(dependent, {kRoutineCatalogOid, reference.oid}, kNormal);
+      if (reference.encoded_routine.empty() || !mentions_object(text, reference.oid)) continue;
+      add_row(dependent, {kRoutineCatalogOid, reference.oid}, kNormal);
+      // A dump must create these before `dependent`, whose definition links them.
+      const RelationDescriptor routine = decode_relation_descriptor(reference.encoded_routine);
+      const RoutineLinks links = routine.get_routine().links.value_or(RoutineLinks());
+      for (const std::string& bytes : links.encoded_callees) {
+        const RelationDescriptor callee = decode_relation_descriptor(bytes);
+        const bool is_type = callee.kind == RelationKind::kType;
+        add_row(dependent, {is_type ? kTypeCatalogOid : kRoutineCatalogOid, callee.oid}, kNormal);
+      }
     }
   }
 
