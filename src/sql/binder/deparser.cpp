@@ -112,6 +112,7 @@ class Deparser {
     const bool has_target = type.id == TypeId::kUnknown && options_.target_type;
     const Term term =
         has_target ? print_as(root, get_literal_type(*options_.target_type)) : print_term(root);
+    if (root.is_at_time_zone) return {term.text, type, root.text};
     const bool is_call = root.kind == Syntax::kFunction || find_call_keyword(root.kind) != nullptr;
     return {term.form == Form::kPrimary || options_.is_pretty ? term.text : '(' + term.text + ')',
             type, is_call ? absl::AsciiStrToLower(term.text.substr(0, term.text.find('('))) : ""};
@@ -415,6 +416,11 @@ class Deparser {
     }
     const auto types =
         resolve_function(call.text, list_argument_types(call.arguments)).argument_types;
+    if (call.is_at_time_zone) {
+      return {fmt::format("({} AT TIME ZONE {})",
+                          enclose(print_as(call.arguments[1], types[1]), Form::kCast),
+                          enclose(print_as(call.arguments[0], types[0]), Form::kCast))};
+    }
     std::string qualifier =
         types.empty() || !is_extension_object(call.text) ? "" : get_overload_qualifier(types[0]);
     const Extension* extension = find_function_extension(call.text);

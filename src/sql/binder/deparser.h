@@ -33,7 +33,7 @@ struct DeparseOptions {
 struct DeparsedExpression {
   std::string text;
   DataType type;
-  // Set if the expression has the syntax of a function call.
+  // Set if the expression is a function call.
   std::string function_name;
 };
 

@@ -186,9 +186,11 @@ Volatility bind_column_default(const ast::Expression& value, const BindingContex
   ColumnDescriptor& column = relation.columns[column_index];
   const ExpressionPtr bound = column.is_generated ? bind_generation(state, relation, column, value)
                                                   : bind_default(state, column, value);
-  // DEFAULT NULL overrides the default of a domain.
+  // DEFAULT NULL overrides the default of a domain. PostgreSQL also stores it if it needs a cast to
+  // the column's type modifier, which a literal of an interval has by itself.
+  const bool needs_cast = column.type.typmod != kNoTypmod && column.type.id != TypeId::kInterval;
   const bool is_null = value.kind == ast::ExpressionKind::kNull && !column.is_generated &&
-                       !is_domain_type(column.type.domain);
+                       !is_domain_type(column.type.domain) && !needs_cast;
   StoredTextWriter writer(state);
   column.default_expression = is_null ? "" : writer.write_expression(value, relation);
   writer.add_references(relation);

@@ -104,6 +104,8 @@ struct Expression {
   std::shared_ptr<const SelectStatement> subquery;
   // For a kColumn that is also the name of a routine's variable.
   std::shared_ptr<const VariableReference> variable{};
+  // For a kFunction that was written as arguments[1] AT TIME ZONE arguments[0].
+  bool is_at_time_zone = false;
 };
 
 struct VariableReference {

@@ -350,6 +350,7 @@ ast::Expression Converter::convert_function(const FuncCall& node) {
     name.is_function = true;
     referenced_tables_.push_back(std::move(name));
   }
+  result.is_at_time_zone = node.funcformat == COERCE_SQL_SYNTAX && result.text == "timezone";
   if (node.func_variadic) expand_variadic_argument(result);
   if (node.agg_star || node.agg_distinct || node.agg_filter != nullptr || node.over != nullptr ||
       node.agg_order != nullptr) {

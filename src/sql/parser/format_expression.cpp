@@ -539,6 +539,8 @@ class ExpressionFormatter {
   }
 
   void append_function(const ast::Expression& function) {
+    if (function.is_at_time_zone)
+      return append("((", function.arguments[1], ") AT TIME ZONE (", function.arguments[0], "))");
     const ast::AggregateClauses* clauses = function.call.get();
     if (hooks_ != nullptr && hooks_->replace_function_name) {
       append(hooks_->replace_function_name(function));

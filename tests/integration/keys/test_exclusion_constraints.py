@@ -69,3 +69,13 @@ def test_do_nothing_writes_rows_of_different_rooms_in_groups(database):
         plan = fetch_value(connection, "EXPLAIN ANALYZE INSERT INTO bookings"
                            " SELECT * FROM generate_series(1, 2000) ON CONFLICT DO NOTHING")
         check_equal(re.search(r"requests=(\d+)", plan)[1], "2")
+
+
+def test_overlap_in_serializable_snapshot_gives_40001(database):
+    """The snapshot has both rows, although the newest versions do not overlap."""
+    writer, deleter = database.open_connection(), database.open_connection()
+    writer.execute("""CREATE TABLE stays (days int4range, EXCLUDE USING gist (days WITH &&));
+                      INSERT INTO stays VALUES ('[1,5)')""")
+    writer.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM stays; SAVEPOINT s")
+    deleter.execute("DELETE FROM stays")
+    assert get_sqlstate(writer, "INSERT INTO stays VALUES ('[4,8)')") == "40001"

@@ -275,7 +275,8 @@ std::string format_index_column(const CatalogReader& catalog, const RelationObje
   if (column) return quote_identifier(index.descriptor->columns[*column].name);
   const DeparsedExpression key =
       deparse_text(catalog, *index.descriptor, keys[number - 1].expression, is_pretty);
-  return key.function_name.empty() ? '(' + key.text + ')' : key.text;
+  // AT TIME ZONE has a function's name, but not the syntax of a call.
+  return key.function_name.empty() || key.text.starts_with('(') ? '(' + key.text + ')' : key.text;
 }
 
 std::string format_index(const CatalogReader& catalog, const RelationObject& index,
