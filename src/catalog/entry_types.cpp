@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "catalog/column_order.h"
 #include "types/type_dependencies.h"
 
 namespace tessera {
@@ -17,8 +18,10 @@ uint32_t get_type_entry_oid(TypeId type) {
 
 TypeId intern_row_type(const RelationDescriptor& entry) {
   CompositeDefinition definition{make_type_identity(entry)};
-  for (const ColumnDescriptor& column : entry.columns)
+  for (const uint32_t index : list_ordered_columns(entry)) {
+    const ColumnDescriptor& column = entry.columns[index];
     definition.attributes.push_back({column.is_dropped ? "" : column.name, column.type});
+  }
   for (uint32_t oid = entry.oid; oid != entry.get_root_oid();) {
     oid = entry.partitioning.get_partition(oid).parent_oid;
     definition.ancestor_oids.push_back(oid + kRowTypeOidOffset);

@@ -54,6 +54,8 @@ struct PartitionProperties {
   uint32_t primary_key_oid = 0;
   // As in pg_class.relreplident.
   char replica_identity = 'd';
+  // A permutation of the first column indexes, or empty: see column_order.h.
+  std::vector<uint32_t> column_order{};
   // Tells change feeds whether a TRUNCATE has named it or an ancestor, or only its descendants.
   uint32_t truncation_count = 0;
 

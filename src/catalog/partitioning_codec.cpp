@@ -75,6 +75,8 @@ void encode_properties(const PartitionProperties& properties, StoredTree::Proper
   encode_numbered_texts(properties.index_names, *stored.mutable_index_names());
   stored.set_primary_key_oid(properties.primary_key_oid);
   stored.set_replica_identity(properties.replica_identity);
+  stored.mutable_column_order()->Add(properties.column_order.begin(),
+                                     properties.column_order.end());
   stored.set_truncation_count(properties.truncation_count);
 }
 
@@ -87,6 +89,7 @@ PartitionProperties decode_properties(const StoredTree::Properties& stored) {
                                  .primary_key_oid = stored.primary_key_oid(),
                                  .replica_identity = static_cast<char>(stored.replica_identity())};
   properties.truncation_count = stored.truncation_count();
+  properties.column_order.assign(stored.column_order().begin(), stored.column_order().end());
   Acl acl;
   const auto& fields = stored.acl_fields();
   for (int index = 0; index + kAclFieldCount <= fields.size(); index += kAclFieldCount) {

@@ -70,23 +70,28 @@ DESCRIBE_COLUMNS = """
 """
 
 
-def generate_statement(generator: random.Random) -> str:
+def generate_statement(
+    generator: random.Random, templates: list[str], choices: dict[str, list[str]]
+) -> str:
     values = {
         name + suffix: generator.choice(options)
-        for name, options in CHOICES.items()
+        for name, options in choices.items()
         for suffix in ("", "2")
     }
-    return generator.choice(TEMPLATES).format(**values)
+    return generator.choice(templates).format(**values)
 
 
-def run_statement(connection: psycopg.Connection[Any], text: str) -> object:
-    """Returns the column names and rows, the command tag, or "error"."""
+def run_statement(connection: psycopg.Connection[Any], text: str, *sqlstates: str) -> object:
+    """Returns the last column names and rows, the command tag, one of `sqlstates`, or "error"."""
     try:
         cursor = connection.execute(text, prepare=False)
     except psycopg.DatabaseError as error:
         assert error.sqlstate and not error.sqlstate.startswith(("XX", "40")), f"{text}: {error}"
+        print(f"-- {text}: {error.diag.message_primary}")
         # A statement with several mistakes can report any of them.
-        return "error"
+        return error.sqlstate if error.sqlstate in sqlstates else "error"
+    while cursor.nextset():
+        pass
     if cursor.description is None:
         return cursor.statusmessage
     return [column.name for column in cursor.description], cursor.fetchall()
@@ -109,7 +114,8 @@ def test_outcomes_equal_postgres(
         statements = ["CREATE SCHEMA other"]
         statements += [TEMPLATES[0].format(table=name, number=1, type="int")
                        for name in CHOICES["table"]]
-        statements += [generate_statement(generator) for _ in range(STATEMENT_COUNT)]
+        statements += [generate_statement(generator, TEMPLATES, CHOICES)
+                       for _ in range(STATEMENT_COUNT)]
         for text in [*statements, DESCRIBE_COLUMNS]:
             expected = run_statement(oracle, text)
             if expected != "error":

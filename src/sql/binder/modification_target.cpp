@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "catalog/column_order.h"
 #include "sql/binder/errors.h"
 #include "sql/binder/relation_uses.h"
 #include "sql/binder/row_security.h"
@@ -194,7 +195,7 @@ std::vector<uint32_t> ModificationTarget::resolve_columns(std::span<const ast::C
   std::vector<uint32_t> indexes;
   indexes.reserve(table_->columns.size());
   if (columns.empty() && !is_view()) {
-    for (uint32_t index = 0; index < table_->columns.size(); ++index) {
+    for (const uint32_t index : list_ordered_columns(*table_)) {
       if (table_->columns[index].is_dropped) continue;
       if (access_.uses != nullptr && indexes.size() < max_count) (*access_.uses)[index] = true;
       if (column_uses_ != nullptr && indexes.size() < max_count)

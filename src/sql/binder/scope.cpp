@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "catalog/column_order.h"
 #include "common/sql_error.h"
 #include "sql/binder/row_address.h"
 
@@ -48,11 +49,12 @@ void Scope::add_table(const RelationDescriptor& relation, std::string_view alias
     entry.is_row_used = &access.uses->back();
   const size_t column_offset = columns_.size();
   columns_.reserve(column_offset + relation.columns.size());
+  column_count_ += relation.columns.size();
   int16_t column_number = 0;
-  for (const ColumnDescriptor& column : relation.columns) {
-    const uint32_t index = column_count_ - entry.first_column;
+  for (const uint32_t index : list_ordered_columns(relation)) {
+    const ColumnDescriptor& column = relation.columns[index];
     columns_.push_back({entry.name, column.name, column.type, relation.oid, ++column_number,
-                        /*needs_qualifier=*/false, column_count_++, nullptr,
+                        /*needs_qualifier=*/false, entry.first_column + index, nullptr,
                         /*is_hidden=*/relation.version == 0 && column.name == "tableoid"});
     columns_.back().schema = entry.schema;
     columns_.back().declared_name = column.name;
@@ -315,8 +317,9 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
   // In a view, columns added after its definition have no names, but belong to the table's row.
   if (const RelationDescriptor* table = relation->row_source;
       table != nullptr && table->version != 0) {
-    uint32_t index =
-        row.columns.empty() ? 0 : row.columns.back().index - relation->first_column + 1;
+    uint32_t index = 0;
+    for (const Column& column : row.columns)
+      index = std::max(index, column.index - relation->first_column + 1);
     for (; index < table->columns.size(); ++index) {
       const ColumnDescriptor& column = table->columns[index];
       if (column.is_dropped) continue;

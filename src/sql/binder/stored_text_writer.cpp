@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/column_order.h"
 #include "sql/binder/deparser.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/functions/registry.h"
@@ -87,8 +88,8 @@ std::optional<ast::Expression> expand_table_rows(const ast::Expression& row,
       result.arguments.push_back(field);
       continue;
     }
-    for (const ColumnDescriptor& column : table.columns) {
-      if (!column.is_dropped)
+    for (const uint32_t index : list_ordered_columns(table)) {
+      if (const ColumnDescriptor& column = table.columns[index]; !column.is_dropped)
         result.arguments.push_back({.kind = Syntax::kColumn, .text = column.name});
     }
   }
@@ -150,7 +151,7 @@ std::string StoredTextWriter::write_trigger_condition(const ast::Expression& con
           fields.push_back(row_name == nullptr ? text : fmt::format("COALESCE({})", text));
           continue;
         }
-        for (uint32_t index = 0; index < table.columns.size(); ++index) {
+        for (const uint32_t index : list_ordered_columns(table)) {
           if (!table.columns[index].is_dropped) fields.push_back(write_column(*row_name, index));
         }
       }

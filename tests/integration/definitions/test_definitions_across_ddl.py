@@ -39,6 +39,14 @@ FIRING_PROBE = "UPDATE items SET id = id; SELECT count(*) FROM firings"
 ITEM_FUNCTION = """
     CREATE FUNCTION list_items() RETURNS SETOF items STABLE LANGUAGE sql
         SET search_path FROM CURRENT AS 'SELECT * FROM items';"""
+POLICY = """
+    CREATE ROLE {0}; GRANT USAGE ON SCHEMA {0} TO {0}; GRANT SELECT ON items, firings TO {0};
+    INSERT INTO firings VALUES (1), (4); ALTER TABLE {1} ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY p ON {1} USING ({2})"""
+PARTITIONS = """
+    ALTER TABLE items RENAME TO first_items; ALTER INDEX items_pkey RENAME TO first_key;
+    CREATE TABLE items (LIKE first_items INCLUDING ALL) PARTITION BY RANGE (id);
+    ALTER TABLE items ATTACH PARTITION first_items DEFAULT;"""
 
 # The statements that create each definition, and those whose last result shows its meaning.
 DEFINITIONS = {
@@ -113,6 +121,49 @@ DEFINITIONS = {
             DELETE FROM items WHERE {CONDITION} AND id > threshold RETURNING id;
         END""",
         "SELECT f(1)"),
+    "own_policy": (
+        POLICY.format("own_policy", "items", f"{CONDITION} AND id = 2"),
+        "SET LOCAL ROLE own_policy; SELECT id FROM items"),
+    "subquery_policy": (
+        POLICY.format(
+            "subquery_policy", "firings",
+            f"id IN (SELECT id FROM items WHERE {CONDITION} GROUP BY id ORDER BY amount)"),
+        "SET LOCAL ROLE subquery_policy; TABLE firings"),
+    "function_policy": (
+        ITEM_FUNCTION + POLICY.format("function_policy", "firings", """id IN (
+            SELECT threshold FROM halve(8),
+                list_items() NATURAL JOIN (SELECT 1 id, 4 threshold) limits WHERE halve = 4)"""),
+        "SET LOCAL ROLE function_policy; TABLE firings"),
+    "materialized_view": (
+        f"CREATE MATERIALIZED VIEW v AS SELECT id, halve FROM items, halve(8) WHERE {CONDITION}",
+        "REFRESH MATERIALIZED VIEW v; TABLE v ORDER BY 1"),
+    "materialized_function_view": (
+        ITEM_FUNCTION + """
+        CREATE MATERIALIZED VIEW v AS SELECT id, threshold
+            FROM list_items() NATURAL JOIN (SELECT 1 id, 4 threshold) limits""",
+        "REFRESH MATERIALIZED VIEW v; TABLE v"),
+    "exclusion_constraint": (
+        f"""ALTER TABLE items ADD EXCLUDE USING gist (int8range(id % 2, id % 2 + 1) WITH &&)
+            WHERE ({CONDITION})""",
+        f"{INSERTION} ON CONFLICT DO NOTHING RETURNING id"),
+    "partition_default": (
+        PARTITIONS + f"""
+        ALTER TABLE first_items ALTER amount
+            SET DEFAULT ({CONSTANT_CONDITION} AND nextval('numbers') > 0)::int""",
+        "INSERT INTO first_items VALUES (3) RETURNING to_jsonb(first_items) - 'created'"),
+    "partition_view": (
+        f"{PARTITIONS} CREATE VIEW v AS SELECT id FROM first_items WHERE {CONDITION}",
+        "TABLE v ORDER BY 1"),
+    "partition_body": (
+        f"""{PARTITIONS} CREATE FUNCTION f(threshold int) RETURNS SETOF int BEGIN ATOMIC
+            SELECT id FROM first_items WHERE {CONDITION} AND id > threshold;
+        END""",
+        "SELECT f(1)"),
+    "partition_row_type": (
+        PARTITIONS + """
+        CREATE FUNCTION f(item first_items) RETURNS jsonb LANGUAGE sql
+            AS 'SELECT to_jsonb(item)'""",
+        "SELECT f(item) - 'created' FROM first_items item WHERE id = 1"),
 }
 CHANGES = [
     "ALTER TABLE items ADD threshold int DEFAULT 0",
@@ -120,6 +171,7 @@ CHANGES = [
     "ALTER TABLE items RENAME amount TO total",
     "ALTER TABLE items DROP created, ADD created timestamptz DEFAULT '2030-01-01 00:00+00'",
     "ALTER TABLE items ALTER id TYPE bigint",
+    "ALTER TABLE items DROP CONSTRAINT items_pkey",
     "ALTER TABLE items RENAME CONSTRAINT items_pkey TO items_key",
     "CREATE FUNCTION halve(value int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT value / 2'",
     "DROP FUNCTION halve(numeric)",
@@ -171,7 +223,8 @@ def list_differences(tessera, postgres, name):
             if sqlstate in REFUSALS:
                 continue
             # If only PostgreSQL refuses the change, the result must stay the same.
-            try_change(postgres, change)
+            if try_change(postgres, change) == sqlstate and sqlstate:
+                continue
             actual, expected = sqlstate or run_probe(tessera, name), run_probe(postgres, name)
             if actual != expected:
                 differences.append((name, change, actual, expected))

@@ -5,7 +5,7 @@ from contextlib import suppress
 import psycopg
 
 from harness.concurrency import start_thread, wait_until
-from harness.promises import check_equal, known_bug
+from harness.promises import check_equal
 from harness.statements import fetch_value, get_sqlstate
 from integration.logical_replication.consumer import Consumer
 
@@ -79,7 +79,6 @@ def test_snapshot_before_attach_of_emptied_table_is_refused(database):
         check_equal(get_sqlstate(reader, "SELECT count(*) FROM month_2"), "40001")
 
 
-@known_bug
 def test_type_change_validates_partition_default(database):
     with database.open_connection() as connection:
         connection.execute(SCHEMA + "; ALTER TABLE month_0 ALTER balance SET DEFAULT 7")

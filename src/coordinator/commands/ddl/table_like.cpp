@@ -1,6 +1,7 @@
 #include "coordinator/commands/ddl/table_like.h"
 
 #include <absl/strings/str_join.h>
+#include "catalog/column_order.h"
 #include "catalog/entry_types.h"
 #include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
@@ -167,7 +168,8 @@ Task<std::vector<LikeSource>> expand_like_clauses(SessionContext& session,
   for (const ast::LikeClause& clause : statement.like_clauses) {
     const LikeSource source{clause, co_await open_with_current_names(session, clause.table)};
     co_await lock_used_types(session, *source.table);
-    for (const ColumnDescriptor& column : source.table->columns) {
+    for (const uint32_t index : list_ordered_columns(*source.table)) {
+      const ColumnDescriptor& column = source.table->columns[index];
       if (column.is_dropped) continue;
       ast::ColumnDefinition copy = co_await copy_column(session, source, column);
       const auto offset = static_cast<ptrdiff_t>(clause.column_offset + added_count++);

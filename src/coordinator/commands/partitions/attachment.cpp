@@ -1,6 +1,10 @@
 #include "coordinator/commands/partitions/attachment.h"
 
+#include "catalog/column_order.h"
+#include "catalog/entry_types.h"
+#include "catalog/object_dependencies.h"
 #include "catalog/partition_tables.h"
+#include "catalog/policies.h"
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/key_ddl.h"
@@ -8,6 +12,7 @@
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/ddl/transferred_rows.h"
+#include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/commands/partitions/partition_bounds.h"
 #include "coordinator/commands/partitions/partition_ddl.h"
 #include "coordinator/commands/partitions/table_grafting.h"
@@ -87,7 +92,7 @@ void compare_inherited_checks(const BindingContext& context, const DescriptorPtr
 // Returns the newest version of `table` after it has lost the keys that it will inherit.
 Task<DescriptorPtr> drop_inherited_keys(SessionContext& session, const RelationDescriptor& parent,
                                         DescriptorPtr table) {
-  const RelationDescriptor renumbered = adopt_column_indexes(*table, parent);
+  const RelationDescriptor renumbered = match_columns(*table, parent).renumber_table(*table);
   for (const ForeignKey& key : renumbered.foreign_keys) {
     if (key.partition_oid == 0 && is_key_inherited(parent, key))
       table = co_await replace_foreign_key(session, table, key.name, std::nullopt);
@@ -95,11 +100,65 @@ Task<DescriptorPtr> drop_inherited_keys(SessionContext& session, const RelationD
   co_return table;
 }
 
+// Throws 0A000 if an entry that uses `table` cannot follow it to the column indexes of `parent`.
+Task<> check_renumbered_users(SessionContext& session, const RelationDescriptor& table,
+                              const RelationDescriptor& parent, const ColumnNumbering& numbering) {
+  const bool changes_row_type = std::ranges::any_of(table.columns, &ColumnDescriptor::is_dropped) ||
+                                std::ranges::any_of(parent.columns, &ColumnDescriptor::is_dropped);
+  const auto is_changed_type = [&](TypeId type) {
+    return changes_row_type && table.contains_table(get_type_entry_oid(type));
+  };
+  const auto is_changed_source = [&](const ViewSource* source) {
+    return table.contains_table(source->oid) && !numbering.can_renumber_source(*source);
+  };
+  for (const DescriptorPtr& user : co_await find_dependents(session, table)) {
+    if (std::ranges::none_of(list_used_types(*user), is_changed_type) &&
+        std::ranges::none_of(list_query_sources(*user), is_changed_source))
+      continue;
+    throw SqlError(SqlState::kFeatureNotSupported,
+                   R"(attaching table "{}" with other column positions is not supported while {} )"
+                   "uses it",
+                   table.name, describe_entry(*user))
+        .with_hint("Drop that object, and create it again after attaching the table.");
+  }
+}
+
+Task<> renumber_users(SessionContext& session, const RelationDescriptor& table,
+                      const ColumnNumbering& numbering) {
+  for (const DescriptorPtr& listed : co_await find_dependents(session, table)) {
+    const DescriptorPtr user = co_await session.catalog.lock_entry(get_oid_key(*listed));
+    if (!user) continue;
+    RelationDescriptor changed = *user;
+    for (const uint32_t oid : list_dependencies(*user)) {
+      if (table.contains_table(oid)) numbering.renumber_user(oid, changed);
+    }
+    if (changed != *user) co_await store_entry(session, user, std::move(changed));
+  }
+}
+
+// The referenced tables have copies of the foreign keys of `old_table`, which `table` has with
+// other column indexes.
+Task<> renumber_key_copies(SessionContext& session, const RelationDescriptor& old_table,
+                           const RelationDescriptor& table) {
+  for (const ForeignKey& key : table.foreign_keys) {
+    if (std::ranges::count(old_table.foreign_keys, key.oid, &ForeignKey::oid) == 0) continue;
+    const DescriptorPtr owner = co_await session.catalog.lock_entry(
+        session.catalog.make_oid_key(table.get_declaring_oid(key.partition_oid)));
+    co_await replace_foreign_key(session, owner, key.name, key);
+  }
+}
+
+// Makes a copy into `table` match the columns by name.
+ColumnValues list_named_values(const RelationDescriptor& table) {
+  ColumnValues values;
+  for (uint32_t index = 0; index < table.columns.size(); ++index)
+    values[index] = format_name(table.columns[index].name);
+  return values;
+}
+
 Task<> copy_attached_rows(SessionContext& session, const RelationDescriptor& table) {
   const DescriptorPtr partition = co_await session.catalog.lock_entry(get_oid_key(table));
-  ColumnValues values;
-  for (uint32_t index = 0; index < partition->columns.size(); ++index)
-    values[index] = format_name(partition->columns[index].name);
+  const ColumnValues values = list_named_values(*partition);
   const auto plan = co_await plan_row_copy(session, table, *partition, values);
   const DescriptorPtr root = co_await lock_root_table(session, *partition);
   const auto copy_rows = [&]() -> Task<> {
@@ -115,6 +174,13 @@ Task<> copy_attached_rows(SessionContext& session, const RelationDescriptor& tab
   }
 }
 
+Task<bool> is_name_used(SessionCatalog& catalog, const RelationDescriptor& table,
+                        std::string name) {
+  CatalogKey key{table.database_oid, table.schema, std::move(name)};
+  co_return co_await catalog.find_entry(std::move(key), SessionCatalog::Source::kCatalog) !=
+      nullptr;
+}
+
 // Gives the inherited indexes and constraints of `partition` OIDs and names of their own.
 Task<> adopt_inherited_objects(SessionContext& session, const RelationDescriptor& partition,
                                RelationDescriptor& table) {
@@ -128,8 +194,10 @@ Task<> adopt_inherited_objects(SessionContext& session, const RelationDescriptor
   for (IndexDescriptor& index : table.indexes) indexes.push_back(&index);
   for (IndexDescriptor* index : indexes) {
     if (!partition.is_inherited(index->partition_oid)) continue;
-    if (const auto name = properties.index_names.find(index->oid);
-        name != properties.index_names.end()) {
+    const auto name = properties.index_names.find(index->oid);
+    // An inherited index has no entry, so another relation can have taken its name.
+    if (name != properties.index_names.end() && std::ranges::count(used_names, name->second) == 0 &&
+        !co_await is_name_used(catalog, table, name->second)) {
       index->name = name->second;
     } else {
       auto [columns, label] = get_inherited_name_parts(table, *index);
@@ -172,17 +240,13 @@ Task<> attach_partition(SessionContext& session, DescriptorPtr parent,
       co_await bind_partition_bound(session, parent, link.bound, table->name);
   table = co_await exclude_table_readers(session, table);
   table = co_await drop_inherited_keys(session, *parent, table);
-  const bool has_same_indexes =
-      std::ranges::equal(table->columns, parent->columns, {}, &ColumnDescriptor::is_dropped,
-                         &ColumnDescriptor::is_dropped);
-  if (!has_same_indexes && !(co_await find_dependents(session, *table)).empty()) {
-    throw SqlError(SqlState::kFeatureNotSupported,
-                   R"(attaching table "{}" is not supported, because other objects depend on it )"
-                   "and it does not have the dropped columns of its parent",
-                   table->name);
+  const ColumnNumbering numbering = match_columns(*table, *parent);
+  if (!numbering.is_identity()) {
+    co_await check_renumbered_users(session, *table, *parent, numbering);
+    co_await renumber_users(session, *table, numbering);
   }
   const DescriptorPtr renumbered =
-      std::make_shared<RelationDescriptor>(adopt_column_indexes(*table, *parent));
+      std::make_shared<RelationDescriptor>(numbering.renumber_table(*table));
   co_await run_unauthorized_binding(session, [&](const BindingContext& context) {
     compare_inherited_checks(context, parent, renumbered);
   });
@@ -191,7 +255,9 @@ Task<> attach_partition(SessionContext& session, DescriptorPtr parent,
   const DescriptorPtr root = co_await lock_root_table(session, *parent);
   RelationDescriptor changed = *root;
   const auto allocate_id = [&] { return session.loop.id_allocator.allocate_unique_id(); };
-  PartitionTree tree = graft_table(*renumbered, *parent, bound, allocate_id, changed);
+  PartitionTree tree =
+      graft_table(*renumbered, *parent, bound,
+                  numbering.renumber_order(list_ordered_columns(*table)), allocate_id, changed);
   // An older snapshot can see rows in a table that is empty now.
   if (has_rows || co_await has_committed_entry(session, *table)) tree.attachment_id = allocate_id();
   co_await session.catalog.delete_entry(*table);
@@ -204,14 +270,10 @@ Task<> attach_partition(SessionContext& session, DescriptorPtr parent,
   } else {
     co_await drop_from_shards(session, *table);
   }
-  if (has_same_indexes) co_return;
-  // The referenced tables have copies of the keys, with the former column indexes.
-  for (const ForeignKey& key : changed.foreign_keys) {
-    if (std::ranges::count(table->foreign_keys, key.oid, &ForeignKey::oid) == 0) continue;
-    const DescriptorPtr owner =
-        co_await session.catalog.lock_entry(session.catalog.make_oid_key(key.partition_oid));
-    co_await replace_foreign_key(session, owner, key.name, key);
-  }
+  if (!numbering.is_identity()) co_await renumber_key_copies(session, *table, changed);
+  // A row type lists the ancestors of its table.
+  DescriptorPtr partition = co_await session.catalog.lock_entry(get_oid_key(*table));
+  co_await follow_row_type_change(session, std::move(partition));
 }
 
 Task<> detach_partition(SessionContext& session, DescriptorPtr parent, const ast::TableName& name) {
@@ -229,12 +291,16 @@ Task<> detach_partition(SessionContext& session, DescriptorPtr parent, const ast
   session.deferred_events.reject_pending_events(*partition, "ALTER TABLE");
   partition = co_await exclude_table_readers(session, partition);
   co_await lock_table_rows(session, *partition, "detaching a partition of");
-  RelationDescriptor table = *partition;
-  co_await adopt_inherited_objects(session, *partition, table);
-  extract_partition(*partition, table);
+  const ColumnNumbering numbering(*partition);
+  const RelationDescriptor renumbered =
+      numbering.is_identity() ? *partition : numbering.renumber_table(*partition);
+  RelationDescriptor table = renumbered;
+  co_await adopt_inherited_objects(session, renumbered, table);
+  extract_partition(renumbered, table);
   assign_relation_id(session, table);
   co_await bind_table_expressions(session, table);
-  const auto plan = co_await plan_row_copy(session, *partition, table, {});
+  const ColumnValues values = numbering.is_identity() ? ColumnValues() : list_named_values(table);
+  const auto plan = co_await plan_row_copy(session, *partition, table, values);
   if (co_await load_new_table(session, table, plan) > 0) {
     const DescriptorPtr root = co_await lock_root_table(session, *partition);
     co_await record_detached_table(session, *root, table);
@@ -246,6 +312,12 @@ Task<> detach_partition(SessionContext& session, DescriptorPtr parent, const ast
     if (std::ranges::count(partition->foreign_keys, key.oid, &ForeignKey::oid) == 0)
       co_await add_referencing_key(session, detached->oid, key);
   }
+  if (!numbering.is_identity()) {
+    co_await renumber_key_copies(session, *partition, *detached);
+    co_await renumber_users(session, *detached, numbering);
+    co_await renumber_published_subsets(session, *partition, *detached);
+  }
+  co_await follow_row_type_change(session, detached);
 }
 
 Task<> attach_partition_index(SessionContext& session, const ast::TableName& parent_name,

@@ -110,6 +110,7 @@ Task<> create_partition(SessionContext& session, const ast::CreateTableStatement
   if (statement.commit_action != ast::CreateTableStatement::CommitAction::kNone)
     throw SqlError(SqlState::kFeatureNotSupported, "ON COMMIT is not supported for a partition");
   Partition partition{.parent_oid = parent->oid, .properties = get_partition_properties(table)};
+  partition.properties.column_order = get_partition_properties(*parent).column_order;
   partition.bound = co_await bind_partition_bound(session, parent, link.bound, table.name);
   partition.oid = table.oid = co_await session.catalog.allocate_oid();
   if (statement.partition_key)

@@ -8,48 +8,6 @@
 namespace tessera {
 namespace {
 
-// Returns the index in `parent` of each column of `table`.
-std::vector<uint32_t> match_columns(const RelationDescriptor& table,
-                                    const RelationDescriptor& parent) {
-  for (const ColumnDescriptor& column : parent.columns) {
-    if (!column.is_dropped && !table.find_column(column.name))
-      throw SqlError(SqlState::kDatatypeMismatch, R"(child table is missing column "{}")",
-                     column.name);
-  }
-  std::vector<uint32_t> indexes;
-  uint32_t last_index = 0;
-  for (const ColumnDescriptor& column : table.columns) {
-    const std::optional<uint32_t> index = parent.find_column(column.name);
-    indexes.push_back(index.value_or(0));
-    if (column.is_dropped) continue;
-    if (!index) {
-      throw SqlError(SqlState::kDatatypeMismatch,
-                     R"(table "{}" contains column "{}" not found in parent "{}")", table.name,
-                     column.name, parent.name);
-    }
-    const ColumnDescriptor& inherited = parent.columns[*index];
-    if (get_type_oid(column.type.get_declared_type()) !=
-            get_type_oid(inherited.type.get_declared_type()) ||
-        column.type.typmod != inherited.type.typmod ||
-        column.type.collation != inherited.type.collation) {
-      throw SqlError(SqlState::kDatatypeMismatch,
-                     R"(child table "{}" has different type for column "{}")", table.name,
-                     column.name);
-    }
-    if (inherited.is_not_null && !column.is_not_null) {
-      throw SqlError(SqlState::kDatatypeMismatch,
-                     R"(column "{}" in child table must be marked NOT NULL)", column.name);
-    }
-    if (*index < std::exchange(last_index, *index)) {
-      throw SqlError(SqlState::kFeatureNotSupported,
-                     R"(attaching table "{}" is not supported, because its columns are in another )"
-                     "order than those of its parent",
-                     table.name);
-    }
-  }
-  return indexes;
-}
-
 // Returns the index with only the members that determine its entries and its effect.
 IndexDescriptor get_index_definition(IndexDescriptor index) {
   index.id = index.oid = index.partition_oid = 0;
@@ -112,48 +70,37 @@ void graft_objects(std::vector<Object> objects, uint32_t partition_oid,
 
 }  // namespace
 
-RelationDescriptor adopt_column_indexes(RelationDescriptor table,
-                                        const RelationDescriptor& parent) {
-  const std::vector<uint32_t> new_indexes = match_columns(table, parent);
-  const auto renumber_columns = [&](std::vector<uint32_t>& columns) {
-    for (uint32_t& index : columns) index = new_indexes[index];
-  };
-  for (std::string* text : list_stored_texts(table)) {
-    *text = replace_placeholders(*text, [&](Placeholder placeholder) {
-      if (placeholder.kind == Placeholder::Kind::kColumn)
-        placeholder.id = new_indexes[placeholder.id];
-      return format_placeholder(placeholder);
-    });
+ColumnNumbering match_columns(const RelationDescriptor& table, const RelationDescriptor& parent) {
+  for (const ColumnDescriptor& column : parent.columns) {
+    if (!column.is_dropped && !table.find_column(column.name))
+      throw SqlError(SqlState::kDatatypeMismatch, R"(child table is missing column "{}")",
+                     column.name);
   }
-  std::vector<ColumnDescriptor> columns = parent.columns;
-  for (size_t index = 0; index < table.columns.size(); ++index) {
-    if (!table.columns[index].is_dropped) columns[new_indexes[index]] = table.columns[index];
-  }
-  table.columns = std::move(columns);
-  renumber_columns(table.primary_key);
-  for (IndexDescriptor& index : table.indexes) {
-    renumber_columns(index.included_columns);
-    for (IndexKey& key : index.keys) {
-      if (key.column) key.column = new_indexes[*key.column];
+  std::vector<std::optional<uint32_t>> indexes;
+  for (const ColumnDescriptor& column : table.columns) {
+    const std::optional<uint32_t> index = parent.find_column(column.name);
+    indexes.push_back(column.is_dropped ? std::nullopt : index);
+    if (column.is_dropped) continue;
+    if (!index) {
+      throw SqlError(SqlState::kDatatypeMismatch,
+                     R"(table "{}" contains column "{}" not found in parent "{}")", table.name,
+                     column.name, parent.name);
+    }
+    const ColumnDescriptor& inherited = parent.columns[*index];
+    if (get_type_oid(column.type.get_declared_type()) !=
+            get_type_oid(inherited.type.get_declared_type()) ||
+        column.type.typmod != inherited.type.typmod ||
+        column.type.collation != inherited.type.collation) {
+      throw SqlError(SqlState::kDatatypeMismatch,
+                     R"(child table "{}" has different type for column "{}")", table.name,
+                     column.name);
+    }
+    if (inherited.is_not_null && !column.is_not_null) {
+      throw SqlError(SqlState::kDatatypeMismatch,
+                     R"(column "{}" in child table must be marked NOT NULL)", column.name);
     }
   }
-  for (ForeignKey& key : table.foreign_keys) {
-    renumber_columns(key.columns);
-    renumber_columns(key.delete_set_columns);
-  }
-  for (TriggerDescriptor& trigger : table.triggers) renumber_columns(trigger.columns);
-  if (!table.partitioning) return table;
-  for (auto& [key, text] : std::exchange(table.partition_defaults, {}))
-    table.partition_defaults[{key.first, new_indexes[key.second]}] = std::move(text);
-  PartitionTree tree = table.partitioning.get_tree();
-  for (Partition& partition : tree.partitions) {
-    renumber_columns(partition.key_columns);
-    renumber_columns(partition.not_null_columns);
-    for (auto& [index, text] : std::exchange(partition.properties.column_comments, {}))
-      partition.properties.column_comments[new_indexes[index]] = std::move(text);
-  }
-  table.partitioning = Partitioning(std::move(tree));
-  return table;
+  return {std::move(indexes), parent.columns};
 }
 
 bool is_key_inherited(const RelationDescriptor& parent, const ForeignKey& key) {
@@ -192,14 +139,15 @@ void replace_inherited_index(const IndexDescriptor& index, uint32_t partition_oi
 }
 
 PartitionTree graft_table(RelationDescriptor table, const RelationDescriptor& parent,
-                          const PartitionBound& bound, absl::FunctionRef<RelationId()> allocate_id,
-                          RelationDescriptor& root) {
+                          const PartitionBound& bound, std::vector<uint32_t> column_order,
+                          absl::FunctionRef<RelationId()> allocate_id, RelationDescriptor& root) {
   std::vector<Partition> partitions = table.partitioning.get_tree().partitions;
   if (partitions.empty()) partitions.push_back({.oid = table.oid});
   Partition& top = partitions.front();
   top.parent_oid = parent.oid;
   top.bound = bound;
   top.properties = get_partition_properties(table);
+  top.properties.column_order = std::move(column_order);
   graft_columns(table, parent, top, root);
   replace_primary_key(table, parent, top);
   remove_inherited_checks(table, parent);

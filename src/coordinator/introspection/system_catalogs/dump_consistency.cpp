@@ -1,5 +1,6 @@
 #include "coordinator/introspection/system_catalogs/dump_consistency.h"
 
+#include "catalog/column_order.h"
 #include "sql/plan/stored_text.h"
 #include "types/type_dependencies.h"
 
@@ -16,8 +17,12 @@ bool has_same_rows(const CatalogSnapshot& objects, const RelationDescriptor& tab
   const RelationObject* old_table = objects.find_relation(table.schema, table.name);
   if (old_table == nullptr || old_table->oid != table.oid) return false;
   const std::vector<ColumnDescriptor>& old_columns = old_table->descriptor->columns;
-  const auto [old_end, end] = std::ranges::mismatch(old_columns, table.columns, is_same_column);
-  return old_end == old_columns.end() && (allows_added_columns || end == table.columns.end());
+  // A snapshot numbers the columns in their order.
+  const std::vector<uint32_t> indexes = list_ordered_columns(table);
+  const auto [old_end, end] = std::ranges::mismatch(
+      old_columns, indexes, is_same_column, {},
+      [&](uint32_t index) -> const ColumnDescriptor& { return table.columns[index]; });
+  return old_end == old_columns.end() && (allows_added_columns || end == indexes.end());
 }
 
 }  // namespace

@@ -2,9 +2,12 @@
 
 #include <set>
 
+#include "catalog/column_order.h"
+#include "catalog/object_dependencies.h"
 #include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
 #include "coordinator/introspection/system_catalogs/catalog_snapshot.h"
+#include "coordinator/schema/catalog/column_numbering.h"
 #include "sql/binder/binder.h"
 
 namespace tessera {
@@ -101,6 +104,26 @@ class PartitionDescriber {
   absl::flat_hash_map<uint32_t, uint32_t> parent_oids_;
 };
 
+// The system catalogs show the index of a column as its position.
+void number_columns_in_order(std::vector<DescriptorPtr>& entries) {
+  std::map<uint32_t, ColumnNumbering> numberings;
+  for (DescriptorPtr& entry : entries) {
+    if (!has_column_order(*entry)) continue;
+    const ColumnNumbering& numbering = numberings.try_emplace(entry->oid, *entry).first->second;
+    entry = std::make_shared<RelationDescriptor>(numbering.renumber_table(*entry));
+  }
+  if (numberings.empty()) return;
+  for (DescriptorPtr& entry : entries) {
+    for (const uint32_t oid : list_dependencies(*entry)) {
+      const auto numbering = numberings.find(oid);
+      if (numbering == numberings.end()) continue;
+      const auto user = std::make_shared<RelationDescriptor>(*entry);
+      numbering->second.renumber_user(oid, *user);
+      entry = user;
+    }
+  }
+}
+
 }  // namespace
 
 absl::flat_hash_map<uint32_t, uint32_t> describe_partitions(std::vector<DescriptorPtr>& entries) {
@@ -121,6 +144,7 @@ absl::flat_hash_map<uint32_t, uint32_t> describe_partitions(std::vector<Descript
   for (DescriptorPtr& entry : entries) {
     if (const auto table = tables.find(entry->oid); table != tables.end()) entry = table->second;
   }
+  number_columns_in_order(entries);
   return describer.take_parent_oids();
 }
 

@@ -1,5 +1,6 @@
 #include "coordinator/routines/procedural/trigger_call.h"
 
+#include "catalog/column_order.h"
 #include "catalog/entry_types.h"
 #include "catalog/triggers.h"
 #include "coordinator/events/event_queue.h"
@@ -130,10 +131,11 @@ procedural::TypedValue StoredTrigger::get_variable(std::string_view name, Trigge
 }
 
 Value StoredTrigger::make_record(std::span<const Value> columns) const {
-  if (get_record_fields(row_type_).size() == relation_.columns.size())
+  if (get_record_fields(row_type_).size() == relation_.columns.size() &&
+      !has_column_order(relation_))
     return make_array(columns.first(relation_.columns.size()));
   Row fields;
-  for (size_t index = 0; index < relation_.columns.size(); ++index) {
+  for (const uint32_t index : list_ordered_columns(relation_)) {
     if (!relation_.columns[index].is_dropped) fields.push_back(columns[index]);
   }
   return make_array(fields);
@@ -154,7 +156,7 @@ void StoredTrigger::store_record(const procedural::TypedValue& record,
   }
   Row fields = ArrayView(record.value).list_elements();
   auto field = fields.begin();
-  for (size_t index = 0; index < relation_.columns.size(); ++index) {
+  for (const uint32_t index : list_ordered_columns(relation_)) {
     if (!relation_.columns[index].is_dropped) columns[index] = std::move(*field++);
   }
 }

@@ -5,6 +5,7 @@
 #include "catalog/table_indexes.h"
 #include "common/shared_memory_pool.h"
 #include "coordinator/schema/catalog/catalog_setup.h"
+#include "coordinator/schema/catalog/column_numbering.h"
 #include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/definition_log.h"
 #include "coordinator/schema/catalog/invalidation.h"
@@ -571,7 +572,10 @@ Task<> CatalogStore::check_total_size(const RelationDescriptor& new_entry, int64
 Task<> CatalogStore::write_rows(const RelationDescriptor* old_entry, DescriptorPtr new_entry) {
   if (new_entry && new_entry->kind != RelationKind::kRoleList)
     co_await check_entry_growth(old_entry, *new_entry);
-  if (new_entry && new_entry->partitioning) validate_partitioned_table(*new_entry);
+  if (new_entry && new_entry->partitioning) {
+    validate_partitioned_table(*new_entry);
+    validate_column_orders(*new_entry);
+  }
   if (new_entry) co_await retain_dependencies(old_entry, *new_entry);
   ++change_count_;
   record_name_changes(old_entry, new_entry.get());
