@@ -11,7 +11,8 @@ rejected on paper.
 | An announcement to every coordinator loop | One paused coordinator delays all notifying commits, and listeners can see different orders |
 | Chosen: an announcement to one queue in memory | Two extra round trips, beside the lock below. Listeners reconnect when shard 0 changes its primary |
 
-The queue is on a worker because the shard's lease already excludes a second one. The transaction id makes a dead coordinator's outcome
+The queue is on a worker because the shard's lease already excludes a second one. Announcements and new listeners also wait for a
+[confirmation round](confirmation-rounds.md), because stopped clocks extend a lease. The transaction id makes a dead coordinator's outcome
 available to all others.
 
 ## Transactions of a lost queue

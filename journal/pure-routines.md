@@ -32,3 +32,24 @@ is decided on the event loop, takes the exclusive lock instead.
 | Lookups | A query binds the same call if an index of its table has the function. Otherwise the session runs it, and can send its notices. |
 | `RAISE` with 40P01, 08007 or an internal code | It becomes P0001 outside the function. The coordinator would otherwise repeat the request, or report an unknown outcome. |
 | Inlining | It stays for the bodies that it accepted, because the indexes of earlier releases have those keys in their bound forms. |
+
+A wrong guess: `pg_depend` first listed only the function that an expression names. `pg_dump` then wrote a domain before a callee of its check, and the dump did not load.
+
+## Measurements
+
+Development builds on a loaded machine. The first table has single runs over 50,000 rows on one shard, in milliseconds.
+
+| Statement | Time |
+|---|---|
+| `INSERT ... SELECT` without a check | 170 |
+| With a Luhn check of 16 digits | 1,575 |
+| With a check in SQL that has `WITH` and a regular expression | 745 |
+| The Luhn function in `WHERE`, in the session | 2,074 |
+| `CREATE INDEX` on it | 1,489 |
+
+The virtual calls cost a session nothing that the noise shows. These are the coordinator's CPU times in milliseconds, in alternating runs.
+
+| Block | Before | After |
+|---|---|---|
+| 2 million iterations with `IF` and `+` | 839, 754, 771, 814 | 750, 764, 836, 716 |
+| 60,000 calls of a procedure with one query | 699, 649, 847, 993 | 718, 729, 720, 724 |

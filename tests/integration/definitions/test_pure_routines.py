@@ -61,7 +61,8 @@ def test_timeout_ends_endless_loop(connection, detached_computations, use):
     connection.execute(USES[use])
     for statement in [
         "INSERT INTO seats VALUES (4, -1)", "INSERT INTO seats SELECT id + 3, -mask FROM seats",
-        "UPDATE seats SET mask = mask - 2 WHERE id = 1", "UPDATE seats SET id = 9, mask = -1",
+        "UPDATE seats SET mask = mask - 2 WHERE id = 1",
+        "UPDATE seats SET id = 9, mask = -1 WHERE id = 1",
         "INSERT INTO seats VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET mask = -1",
         "INSERT INTO seats VALUES (4, -1) ON CONFLICT DO NOTHING",
         "MERGE INTO seats USING (SELECT) s ON id = 1 WHEN MATCHED THEN UPDATE SET mask = -1",

@@ -164,6 +164,48 @@ INSERT INTO parcels VALUES (3, 'unknown', (1, 1));
 UPDATE parcels SET size.height = 7 WHERE id = 1;
 SELECT * FROM parcels ORDER BY id;
 
+-- Partitions, GIN indexes, exclusion constraints and whole rows.
+CREATE FUNCTION squeeze(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE
+SECURITY DEFINER SET search_path = '' AS $$
+BEGIN
+    WHILE value LIKE '%  %' LOOP value := replace(value, '  ', ' '); END LOOP;
+    RETURN lower(value);
+END $$;
+CREATE TABLE notes (id int, body text, short text GENERATED ALWAYS AS (squeeze(body)) STORED)
+    PARTITION BY RANGE (id);
+CREATE TABLE old_notes PARTITION OF notes FOR VALUES FROM (0) TO (10);
+CREATE TABLE new_notes PARTITION OF notes (CHECK (squeeze(body) <> 'x y')) FOR VALUES FROM (10) TO (20);
+CREATE INDEX ON notes (squeeze(body));
+INSERT INTO notes VALUES (1, 'X   Y'), (2, 'A  b'), (11, 'a B');
+UPDATE notes SET id = 12 WHERE id = 1;
+UPDATE notes SET id = 12 WHERE id = 2 RETURNING *;
+SELECT squeeze(body), count(*) FROM notes GROUP BY ROLLUP (squeeze(body)) ORDER BY 1;
+CREATE FUNCTION list_keys(document jsonb) RETURNS text[] LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    name text;
+    member jsonb;
+    names text[];
+BEGIN
+    FOR name, member IN SELECT * FROM jsonb_each(document) LOOP
+        names := names || name;
+        IF jsonb_typeof(member) = 'object' THEN names := names || list_keys(member); END IF;
+    END LOOP;
+    RETURN names;
+END $$;
+CREATE TABLE events (id int PRIMARY KEY, name text COLLATE "C", document jsonb, sent_at timestamptz);
+SELECT create_distributed_table('events', 'id') \g /dev/null
+CREATE INDEX ON events USING gin (list_keys(document));
+CREATE FUNCTION is_recent(event events) RETURNS boolean LANGUAGE plpgsql STABLE
+    AS $$ BEGIN LOOP RETURN event.sent_at::date >= '2001-01-02'; END LOOP; END $$;
+ALTER TABLE events ADD CHECK (is_recent(events)), ADD EXCLUDE (squeeze(name) WITH =);
+ALTER TABLE events ADD short text GENERATED ALWAYS AS (squeeze(name)) STORED;
+INSERT INTO events VALUES (1, 'É  A', '{"a": {"b": 1}}', '2001-01-02 01:00+00');
+INSERT INTO events (id, name) VALUES (2, 'É a');
+SET TimeZone = 'America/New_York';
+INSERT INTO events (id, sent_at) VALUES (2, '2001-01-02 01:00+00');
+RESET TimeZone;
+SELECT id, short FROM events WHERE list_keys(document) @> '{b}';
+
 -- Types that only a body names.
 CREATE TYPE carrier AS ENUM ('post');
 CREATE TYPE route AS (sender carrier, day date);
