@@ -81,7 +81,7 @@ RoutineVector list_candidate_routines(const StatementState& state, const ast::Ex
 
 // Returns CAST(x AS name) for name(x).
 ast::Expression convert_call_to_cast(const ast::Expression& call) {
-  return {.kind = Syntax::kCast,
+  return {.kind = ast::ExpressionKind::kCast,
           .arguments = call.arguments,
           .type = std::make_shared<ast::TypeName>(
               ast::TypeName{.name = call.text, .schema = call.qualifier})};
