@@ -265,6 +265,7 @@ void run_coordinator(const NodeArguments& arguments) {
 }
 
 void serve_shards(const NodeArguments& arguments) {
+  remove_unreadable_maps(arguments.data_directory);
   check_directory_version(arguments);
   const ControllerEndpoints controllers{arguments.node.controller_addresses,
                                         arguments.node.cluster_name, arguments.tls_context};

@@ -74,15 +74,19 @@ void exit_if_abandoned(const std::filesystem::path& data_directory, const std::s
     reject_abandoned_data(*status, worker_name, saved_map_version);
 }
 
+void remove_unreadable_maps(const std::filesystem::path& data_directory) {
+  if (std::filesystem::exists(data_directory / kMarkerName))
+    MapFile(*create_posix_file_system(data_directory)).remove_unreadable_files();
+}
+
 void discard_corrupt_data(const std::filesystem::path& data_directory,
                           const std::string& worker_name, const ControllerEndpoints& controllers) {
   const std::filesystem::path marker_path = data_directory / kMarkerName;
   if (!std::filesystem::exists(marker_path)) return;
   spdlog::error("the data is corrupt: {}", read_file(marker_path));
   const std::unique_ptr<FileSystem> file_system = create_posix_file_system(data_directory);
-  MapFile map_file(*file_system);
-  map_file.remove_unreadable_files();
-  wait_until_served_elsewhere(worker_name, map_file.load_map().map().version(), controllers);
+  wait_until_served_elsewhere(worker_name, MapFile(*file_system).load_map().map().version(),
+                              controllers);
   for (const char* name : {"log", "rocksdb"}) std::filesystem::remove_all(data_directory / name);
   remove_segment_marker(*file_system);
   // The marker must outlast every remainder of the data.
