@@ -181,7 +181,12 @@ class ReleaseAfterReceipts : public DefaultRowLock {
   // With `locks_contended_row`, a response of the predecessor asks for the receipts.
   void release_lock(bool locks_contended_row = true) {
     const Reply update = start_and_settle(successor, "BEGIN;" + make_deposit(home));
-    if (locks_contended_row) ASSERT_EQ(cluster.run_query(writer, make_deposit(home)), "");
+    // Either statement lets the followers confirm the primary for the successor's request too.
+    if (locks_contended_row) {
+      ASSERT_EQ(cluster.run_query(writer, make_deposit(home)), "");
+    } else {
+      ASSERT_EQ(cluster.run_query(observer, make_balance_query(home)), "0");
+    }
     for (const Account* account : {&home, &participant}) {
       for (SimulatedProcess* follower : account->followers)
         cluster.simulator.block_link(*account->primary, *follower);

@@ -23,6 +23,19 @@ bool has_spilled_rows(SimulatedCluster::WorkerNode& worker, ShardId shard_count)
   return false;
 }
 
+// Returns a description of each prepared or waiting transaction, by its id.
+std::map<std::string, std::string> list_pending_transactions(SimulatedCluster& cluster) {
+  SqlClient& client = open_client(cluster);
+  std::map<std::string, std::string> descriptions;
+  for (const std::string view : {"tessera_prepared_xacts", "tessera_lock_waits"}) {
+    for (const auto& row : cluster.simulator.run_task(
+             client.get_loop(), client.execute_with_retries("SELECT * FROM " + view))) {
+      descriptions[row[0]] += fmt::format("{} has {}; ", view, row);
+    }
+  }
+  return descriptions;
+}
+
 }  // namespace
 
 std::vector<std::string> find_leaks(SimulatedCluster& cluster, const TrafficMonitor& monitor) {
@@ -30,6 +43,7 @@ std::vector<std::string> find_leaks(SimulatedCluster& cluster, const TrafficMoni
   simulator.run_for(kReportTimeout);
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the original changes.
   const std::map<std::string, Timestamp> earlier_snapshots = monitor.get_oldest_snapshots();
+  const auto earlier_transactions = list_pending_transactions(cluster);
   simulator.run_for(kReportTimeout);
 
   std::vector<std::string> leaks = cluster.unexpected_terminations;
@@ -46,11 +60,9 @@ std::vector<std::string> find_leaks(SimulatedCluster& cluster, const TrafficMoni
       leaks.push_back(fmt::format("{} retains snapshot {}", name, snapshot));
     }
   }
-  SqlClient& client = open_client(cluster);
-  for (const std::string view : {"tessera_prepared_xacts", "tessera_lock_waits"}) {
-    const TextRows rows =
-        simulator.run_task(client.get_loop(), client.execute_with_retries("SELECT * FROM " + view));
-    if (!rows.empty()) leaks.push_back(fmt::format("{} has {}", view, rows));
+  // Background work, such as the removal of a rewritten table's rows, has short transactions.
+  for (const auto& [key, description] : list_pending_transactions(cluster)) {
+    if (earlier_transactions.contains(key)) leaks.push_back(description);
   }
   const Duration deadline = simulator.get_elapsed_time() + kSpillCleanupTimeout;
   for (SimulatedCluster::WorkerNode& worker : cluster.workers) {

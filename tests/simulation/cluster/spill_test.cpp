@@ -301,6 +301,19 @@ TEST_F(PendingRows, StayHiddenThroughRestartsAndMoves) {
   }
 }
 
+TEST_F(PendingRows, StayHiddenThroughACopyAndTheMigrationOfTheirTransaction) {
+  cluster_.add_worker();
+  ASSERT_EQ(run_owner("BEGIN;" + make_insertion(100, 199)), "");
+  cluster_.simulator.run_for(1s);
+  ASSERT_EQ(run_other(fmt::format("SELECT tessera_move_shard({}, '{}')", home_.shard_id,
+                                  cluster_.workers.back().process.get_name())),
+            "");
+  EXPECT_EQ(run_other(kSumQuery), "0");
+  EXPECT_EQ(run_owner(kSumQuery), "100");
+  ASSERT_EQ(run_owner("COMMIT"), "");
+  EXPECT_EQ(run_other(kSumQuery), "100");
+}
+
 TEST_F(PendingRows, YieldToLaterWritesOfTheirTransaction) {
   ASSERT_EQ(run_owner("BEGIN;" + make_insertion(100, 199) +
                       "DELETE FROM accounts WHERE id >= 190;"
