@@ -157,3 +157,15 @@ commits and moves twice more. The tests that CI runs were also searched for slee
 
 A wrong guess: that false suspicions cause many 40001 errors under load. Among 241 clusters of the tests of SQL, clients and hot rows,
 only those with injected faults had a suspicion.
+
+## Simulations that depended on their seed
+
+A temporary offset in `ScenarioCluster` ran the directed scenarios with 9 other seeds, and the fault workloads ran with 60 further seeds each.
+
+| Test | Failed seeds | Cause | Change |
+|---|---|---|---|
+| `Failover.DemotesASlowWorkerUntilItRecovers` | 3 of 30 | With round trips of 60 ms, the probes needed 2.55 s to exceed their limit, because a pause of 50 ms followed each. A heartbeat within the controller's 20 ms added 0.3 s | In the product: that pause is 25 ms. The last slow transaction ends after 2.2 to 2.5 s, instead of 2.7 to 3.0 s |
+| `ReleaseAfterReceipts.FirstWaiterAsks...` | 15 of 60 | It cuts the followers off, so the waiter's response needed a heartbeat to have confirmed the primary before that | A read confirms it. 31 of 31 seeds pass |
+| `ConcurrentDistributionFaults.*` | 2 of 60 | `find_leaks` saw a transaction of the background removal of rewritten rows, which was 2 or 55 ms old | A leak is a transaction in two samples. The second one has the time of the former single one |
+| The mutation `restored_state_hides_no_pending_version` | Not detected | Its scenario restored a saved state only after a chance checkpoint | A new scenario copies the shard |
+| The required paths of `RandomFaults`, and the deadlock of `tests/faults` | One run of the latter | The load causes them by chance | Further seeds run, or the load continues after the faults, until they have occurred. The assertions are the same |

@@ -45,8 +45,6 @@ The repair after an abandonment had lost data in each of the eight independent r
 - Rounded floats in rows that a repair saves, and two coordinators that interrupt each other's repair, have a fix but no test.
 - Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
 - [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of large inputs are skipped with sanitizers.
-- The fault tests require a deadlock that their workload causes by chance, and one run at a load of over 100 had none.
-  `Failover.DemotesASlowWorkerUntilItRecovers` exceeds its 2.9 s for a tenth of other seeds.
 - The largest measured data is 36 GB, so the sizing for 9 TB is a calculation.
 
 ## Leads, from reading or seen once
