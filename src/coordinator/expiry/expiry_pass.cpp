@@ -3,9 +3,10 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "catalog/row_expiry.h"
 #include "common/metrics.h"
-#include "coordinator/logical/pgoutput_writer.h"
 #include "coordinator/session/sql_session.h"
 #include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
@@ -22,17 +23,17 @@ constexpr size_t kBatchRowCount = 500;
 // Limits the keys that the coordinator spools.
 constexpr size_t kMaxPassRowCount = 5'000'000;
 
-// Keeps each result row as a row constructor of literals.
+// The texts of a row's key columns, none of which is NULL.
+using RowKey = std::vector<std::string>;
+
 class KeyCollector final : public NullClient {
  public:
   void send_data_row(std::span<const WireValue> values) override {
-    const auto append_literal = [](std::string* text, const WireValue& value) {
-      *text += value ? quote_literal(*value) : "NULL";
-    };
-    rows.push_back(fmt::format("({})", absl::StrJoin(values, ", ", append_literal)));
+    RowKey& key = rows.emplace_back();
+    for (const WireValue& value : values) key.emplace_back(value.value_or(""));
   }
 
-  std::vector<std::string> rows;
+  std::vector<RowKey> rows;
 };
 
 class ExpiryPass {
@@ -49,7 +50,7 @@ class ExpiryPass {
 
   Task<Duration> run_pass(const IdBlockClient& id_blocks) {
     co_await open_session(id_blocks);
-    const std::vector<std::string> lock_result =
+    const std::vector<RowKey> lock_result =
         co_await run_query(fmt::format("SELECT WHERE pg_catalog.pg_try_advisory_lock({}, {})",
                                        kExpiryLockKey, static_cast<int32_t>(table_->oid)));
     if (lock_result.empty()) co_return Duration::zero();
@@ -58,10 +59,10 @@ class ExpiryPass {
     co_await begin_transaction("ACCESS SHARE");
     co_await run_query(fmt::format(
         "DECLARE expired CURSOR WITH HOLD FOR SELECT {} FROM {} WHERE {} LIMIT {}; COMMIT",
-        key_columns_, table_name_, condition_, kMaxPassRowCount));
+        key_columns_, table_name_, search_condition_, kMaxPassRowCount));
     repeated_time_ = loop_.event_loop.get_time() - start_time;
     while (true) {
-      const std::vector<std::string> keys =
+      const std::vector<RowKey> keys =
           co_await run_query(fmt::format("FETCH {} FROM expired", kBatchRowCount));
       if (keys.empty()) break;
       co_await delete_batch(keys);
@@ -116,18 +117,17 @@ class ExpiryPass {
         co_await fetch_majority_wall_time(loop_.rpc_node, loop_.cluster_view);
     if (!wall_time)
       throw SqlError(SqlState::kSerializationFailure, "no other node has reported its wall time");
-    const std::string time =
-        format_value(Value::from_integer(convert_to_timestamptz(*wall_time)), TypeId::kTimestamptz);
+    // No plan with a timestamptz literal is cached.
+    const std::string time = fmt::format("pg_catalog.to_timestamp({})", Duration(*wall_time) / 1s);
     const RowExpiry expiry = parse_row_expiry(*table_).value();
-    // An index can serve the first comparison. With months and days, it can hold days too early.
-    condition_ = fmt::format(
-        "{0} <= timestamptz {2} - interval {1} AND CASE WHEN {0} <= timestamptz {2} "
-        "THEN {0} + interval {1} <= timestamptz {2} END",
-        quote_identifier(table_->columns[expiry.column_index].name), quote_literal(expiry.age),
-        quote_literal(time));
+    const std::string column = quote_identifier(table_->columns[expiry.column_index].name);
+    condition_ = fmt::format("CASE WHEN {0} <= {2} THEN {0} + interval {1} <= {2} END", column,
+                             quote_literal(expiry.age), time);
+    search_condition_ = fmt::format("{} <= {} - interval {} AND {}", column, time,
+                                    quote_literal(expiry.age), condition_);
   }
 
-  Task<std::vector<std::string>> run_query(std::string text) {
+  Task<std::vector<RowKey>> run_query(std::string text) {
     client_.rows.clear();
     co_await session_->execute_query(text);
     co_return std::move(client_.rows);
@@ -145,44 +145,74 @@ class ExpiryPass {
     if (!current || *current != *table_) throw make_changed_table_error();
   }
 
-  // Returns those of `keys` that no other transaction has locked. As a statement of the owner, this
-  // would need the privilege and the policies of UPDATE.
-  Task<std::vector<std::string>> lock_rows(std::span<const std::string> keys) {
-    SessionContext& context = get_session_context(*session_);
-    const SessionTransaction::StatementScope scope(context.transaction);
-    const std::string text =
-        fmt::format("SELECT {0} FROM {1} WHERE ({0}) IN ({2}) AND {3} FOR UPDATE SKIP LOCKED",
-                    key_columns_, table_name_, absl::StrJoin(keys, ", "), condition_);
-    std::shared_ptr<const StatementPlan> plan;
-    const auto make_plan = [&](const BindingContext& binding) {
+  // Selects the expired ones of `keys`, whose texts are its parameters, so that plans are reused.
+  [[nodiscard]] std::string format_batch_condition(std::span<const RowKey> keys) const {
+    size_t parameter_count = 0;
+    const auto append_parameter = [&](std::string* text, const std::string& /*value*/) {
+      *text += fmt::format("${}", ++parameter_count);
+    };
+    const auto append_key = [&](std::string* text, const RowKey& key) {
+      *text += fmt::format("({})", absl::StrJoin(key, ", ", append_parameter));
+    };
+    return fmt::format("({}) IN ({}) AND {}", key_columns_, absl::StrJoin(keys, ", ", append_key),
+                       condition_);
+  }
+
+  // As a statement of the owner, it would need the privilege and the policies of UPDATE.
+  Task<std::shared_ptr<const StatementPlan>> plan_row_locks(std::span<const RowKey> keys) {
+    std::shared_ptr<const StatementPlan>& plan = lock_plans_[keys.size()];
+    if (plan) co_return plan;
+    const std::string text = fmt::format("SELECT {} FROM {} WHERE {} FOR UPDATE SKIP LOCKED",
+                                         key_columns_, table_name_, format_batch_condition(keys));
+    const auto make_plan = [&](BindingContext binding) {
+      binding.row_security = nullptr;
       plan = plan_statement(parse_statements(text).front(), binding).plan;
     };
-    co_await run_unauthorized_binding(context, make_plan, {&table_, 1});
-    const auto execution = context.transaction.start_plan(plan, {});
-    const FormatContext format = context.transaction.get_format_context();
-    std::vector<std::string> locked_keys;
+    co_await run_unauthorized_binding(get_session_context(*session_), make_plan, {&table_, 1});
+    co_return plan;
+  }
+
+  // Returns those of `keys` that no other transaction has locked.
+  Task<std::vector<RowKey>> lock_rows(std::span<const RowKey> keys) {
+    SessionTransaction& transaction = get_session_context(*session_).transaction;
+    const SessionTransaction::StatementScope scope(transaction);
+    const std::shared_ptr<const StatementPlan> plan = co_await plan_row_locks(keys);
+    const FormatContext format = transaction.get_format_context();
+    Row parameters;
+    for (const RowKey& key : keys) {
+      for (const std::string& text : key)
+        parameters.push_back(
+            parse_text_value(text, plan->parameter_types[parameters.size()], format));
+    }
+    const auto execution = transaction.start_plan(plan, std::move(parameters));
+    std::vector<RowKey> locked_keys;
     for (const Row& row : co_await read_all_rows(*execution)) {
-      std::vector<std::string> literals;
-      literals.reserve(row.size());
-      for (size_t index = 0; index < row.size(); ++index)
-        literals.push_back(
-            quote_literal(format_value(row[index], plan->result_columns[index].type.id, format)));
-      locked_keys.push_back(fmt::format("({})", absl::StrJoin(literals, ", ")));
+      RowKey& key = locked_keys.emplace_back();
+      for (const Value& value : row)
+        key.push_back(format_value(value, plan->result_columns[key.size()].type.id, format));
     }
     co_return locked_keys;
   }
 
-  Task<> delete_rows(std::span<const std::string> keys) {
-    std::vector<std::string> rows = co_await lock_rows(keys);
-    if (!rows.empty()) {
-      rows = co_await run_query(fmt::format("DELETE FROM {} WHERE ({}) IN ({}) AND {} RETURNING 1",
-                                            table_name_, key_columns_, absl::StrJoin(rows, ", "),
-                                            condition_));
+  Task<> delete_rows(std::span<const RowKey> keys) {
+    const std::vector<RowKey> locked_keys = co_await lock_rows(keys);
+    client_.rows.clear();
+    if (!locked_keys.empty()) {
+      const std::string text = fmt::format("DELETE FROM {} WHERE {} RETURNING 1", table_name_,
+                                           format_batch_condition(locked_keys));
+      std::vector<WireValue> values;
+      for (const RowKey& key : locked_keys) values.insert(values.end(), key.begin(), key.end());
+      const BindRequest request{"", "", {}, values, {}};
+      co_await session_->parse_statement("", text, {});
+      co_await session_->bind_large_portal(request);
+      co_await session_->execute_portal("", /*max_row_count=*/0, /*is_followed_by_sync=*/false);
+      session_->close_portal("");
     }
+    const size_t row_count = client_.rows.size();
     co_await run_query("COMMIT");
     static auto& counter =
         get_counter("tessera_expired_rows_total", "Rows that row expiry has deleted");
-    counter.Increment(static_cast<double>(rows.size()));
+    counter.Increment(static_cast<double>(row_count));
   }
 
   Task<std::optional<Row>> read_current_entry() {
@@ -193,7 +223,7 @@ class ExpiryPass {
   }
 
   // Halves a batch that fails, so that one row cannot keep the others. It sleeps half of the time.
-  Task<> delete_batch(std::span<const std::string> keys) {
+  Task<> delete_batch(std::span<const RowKey> keys) {
     const TimePoint start_time = loop_.event_loop.get_time();
     co_await begin_transaction("SHARE UPDATE EXCLUSIVE");
     bool has_failed = false;
@@ -221,7 +251,11 @@ class ExpiryPass {
   const DescriptorPtr table_;
   const std::string table_name_;
   std::string condition_;
+  // Adds a comparison that an index can serve. With months and days, that can hold days too early.
+  std::string search_condition_;
   std::string key_columns_;
+  // By the number of keys.
+  std::map<size_t, std::shared_ptr<const StatementPlan>> lock_plans_;
   KeyCollector client_;
   std::unique_ptr<Session> session_;
   Duration repeated_time_{};
