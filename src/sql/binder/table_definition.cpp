@@ -235,7 +235,9 @@ void bind_constraints(const ast::TableConstraints& constraints, const BindingCon
   for (const CheckConstraint& check : relation.check_constraints) used_names.insert(check.name);
   for (const ForeignKey& key : relation.foreign_keys) used_names.insert(key.name);
   for (const IndexDescriptor& index : relation.indexes) {
-    if (index.is_constraint) used_names.insert(index.name);
+    // That of a partition can be in another schema.
+    if (index.is_constraint && relation.is_covered(index.partition_oid))
+      used_names.insert(index.name);
   }
   if (!relation.primary_key.empty()) used_names.insert(relation.primary_key_name);
   StatementState state(context);

@@ -110,3 +110,25 @@ def test_parallel_restore_deadlocks_on_domain(database, tmp_path):
             "pg_restore", "--jobs=8", f"--dbname={database.create_database().database_name}",
             tmp_path / "dump", environment=environment, check=False)
         check_equal((result.returncode, result.stdout), (0, ""))
+
+
+def test_published_partition_stays_logged(database):
+    """BAK-6: SET UNLOGGED on its root has no effect, so that the dump can publish it."""
+    database.run_script("""
+        CREATE TABLE events (id int) PARTITION BY LIST (id);
+        CREATE TABLE recent PARTITION OF events DEFAULT;
+        CREATE PUBLICATION changes FOR TABLE recent; ALTER TABLE events SET UNLOGGED""")
+    target = database.create_database()
+    target.run_script(run_program("pg_dump", environment=database.get_tool_environment()).stdout)
+    check_equal(target.run_script("SELECT tablename FROM pg_publication_tables"), "recent")
+
+
+def test_partition_has_name_of_its_parent(database):
+    """BAK-6: their primary keys have one name too, in two schemas."""
+    database.run_script("""
+        CREATE TABLE events (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE SCHEMA old; CREATE TABLE old.events PARTITION OF events DEFAULT;
+        INSERT INTO events VALUES (1)""")
+    target = database.create_database()
+    target.run_script(run_program("pg_dump", environment=database.get_tool_environment()).stdout)
+    assert "duplicate key" in target.run_script("INSERT INTO old.events VALUES (1)", check=False)

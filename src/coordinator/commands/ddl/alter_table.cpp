@@ -230,6 +230,8 @@ Task<> TableAlteration::run_action(const ast::AlterAction& action) {
 }
 
 Task<> TableAlteration::change_persistence(Kind kind) {
+  // As in PostgreSQL 15, it changes neither a partitioned table nor its partitions.
+  if (table_.partitioning && !table_.is_partition()) co_return;
   const RelationPersistence old_persistence = table_.persistence;
   set_persistence(kind, table_);
   if (table_.persistence == old_persistence) co_return;
