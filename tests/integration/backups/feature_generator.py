@@ -2,6 +2,8 @@
 
 from .schema_generator import ROLE_NAMES, SchemaGenerator
 
+# A partition can have no identity, and no comment on an inherited index.
+LIKE_OPTIONS = "INCLUDING ALL EXCLUDING IDENTITY EXCLUDING COMMENTS"
 BYTE_COLLATIONS = ['"C"', '"default"']
 LINGUISTIC_COLLATIONS = ['"de-x-icu"', '"und-x-icu"']
 
@@ -55,11 +57,11 @@ class FeatureGenerator(SchemaGenerator):
             lambda: detachment,
             lambda: f"""{detachment}; {self.generate_write()};
                         ALTER TABLE {ancestor} ATTACH PARTITION {partition} {old_bounds}""",
-            lambda: f"""CREATE TABLE {name} (LIKE {ancestor} INCLUDING ALL EXCLUDING IDENTITY);
+            lambda: f"""CREATE TABLE {name} (LIKE {ancestor} {LIKE_OPTIONS});
                         INSERT INTO {name} (id) SELECT id FROM {partition}; DROP TABLE {partition};
                         ALTER TABLE {ancestor} ATTACH PARTITION {name} {old_bounds}""",
             lambda: f"ALTER TABLE {parent} ATTACH PARTITION {self.choose_relation('rp')} {bounds}",
-            lambda: f"""CREATE TABLE {name} (LIKE {parent} INCLUDING ALL EXCLUDING IDENTITY);
+            lambda: f"""CREATE TABLE {name} (LIKE {parent} {LIKE_OPTIONS});
                         ALTER TABLE {parent} ATTACH PARTITION {name} {bounds}""",
             lambda: f"TRUNCATE {partition}",
             lambda: f"DROP TABLE {partition}",
@@ -164,6 +166,40 @@ class FeatureGenerator(SchemaGenerator):
             WHERE oid >= 16384 AND relkind IN ('r', 'p') AND atttypid = 'timestamptz'::regtype""")
         return f"ALTER TABLE {table} SET (expiry_column = {column}, expiry_age = '1000 years')"
 
+    def generate_storage_change(self):
+        table, column, _ = self.choose_column()
+        index = self.choose_relation("iI")
+        alter = f"ALTER TABLE {table}"
+        return self.choose([
+            f"SELECT undistribute_table($name${table}$name$)",
+            f"SELECT create_reference_table($name${table}$name$)",
+            f"CREATE INDEX ON {table} ({column}) /* tessera: global */",
+            f"{alter} ADD PRIMARY KEY (id)",
+            f"{alter} ALTER id TYPE bigint",
+            f"{alter} ALTER {column} SET NOT NULL",
+            f"{alter} DROP {column} CASCADE",
+            f"{alter} SET UNLOGGED",
+            f"{alter} SET (fillfactor = 70)",
+            f"{alter} {self.choose(['DISABLE', 'ENABLE'])} TRIGGER USER",
+            f"TRUNCATE {table} RESTART IDENTITY CASCADE",
+            f"COMMENT ON COLUMN {table}.{column} IS 'column'",
+            f"COMMENT ON INDEX {index} IS 'index'",
+            f"ALTER INDEX {index} RENAME TO {self.generate_name()}",
+            f"REINDEX INDEX {index}",
+            f"DROP INDEX {index}",
+        ])
+
+    def generate_constraint_change(self):
+        table, name = self.choose_row("""
+            SELECT conrelid::regclass::text, quote_ident(conname) FROM pg_constraint
+            WHERE conrelid >= 16384""")
+        return self.choose([
+            f"ALTER TABLE {table} VALIDATE CONSTRAINT {name}",
+            f"ALTER TABLE {table} RENAME CONSTRAINT {name} TO {self.generate_name()}",
+            f"ALTER TABLE {table} DROP CONSTRAINT {name} CASCADE",
+            f"COMMENT ON CONSTRAINT {name} ON {table} IS 'constraint'",
+        ])
+
     def generate_write(self):
         table, column, type_name = self.choose_column()
         number = self.generator.randrange(9)
@@ -181,5 +217,6 @@ class FeatureGenerator(SchemaGenerator):
             self.generate_materialized_view, self.generate_collation_change,
             self.generate_merging_routine, self.generate_publication, self.generate_expiry,
             *[self.generate_partition, self.generate_access_change, self.generate_index,
-              self.generate_write] * 3,
+              self.generate_write, self.generate_storage_change] * 3,
+            self.generate_constraint_change,
         ]

@@ -1,5 +1,6 @@
 """Generates seeded schemas with every kind of object, and random migrations of them."""
 
+import contextlib
 import itertools
 import random
 import re
@@ -7,7 +8,7 @@ import re
 import psycopg
 
 # PostgreSQL has no equivalent of these statements, and they change no result.
-TESSERA_STATEMENT = re.compile(r"create_distributed_table|\(escrow =|\(expiry_column =")
+TESSERA_STATEMENT = re.compile(r"SELECT \w+_table\(|\(escrow =|\(expiry_column =")
 ROLE_NAMES = ["clerk", '"Team ""A"""']
 NAME_SUFFIXES = ["", "", "", " x", "'; --", '""', "É", "\n\\q ", "$$"]
 VALUES = {
@@ -221,15 +222,17 @@ class SchemaGenerator:
                 f"VALUES ({self.generator.randrange(9)}, {self.generate_value(type_name)})")
 
     def try_statement(self, statement):
+        mirror = None if TESSERA_STATEMENT.search(statement) else self.postgres_connection
+        has_reached_tessera = False
         try:
-            if self.postgres_connection is None or TESSERA_STATEMENT.search(statement):
+            with mirror.transaction() if mirror else contextlib.nullcontext():
+                if mirror:
+                    mirror.execute(f"{statement}; SET CONSTRAINTS ALL IMMEDIATE")
+                has_reached_tessera = True
                 self.connection.execute(statement)
-            else:
-                with self.postgres_connection.transaction():
-                    self.postgres_connection.execute(f"{statement}; SET CONSTRAINTS ALL IMMEDIATE")
-                    self.connection.execute(statement)
         except psycopg.Error as error:
-            assert error.sqlstate and not error.sqlstate.startswith("XX"), (statement, error)
+            is_internal = error.sqlstate is None or error.sqlstate.startswith("XX")
+            assert not (has_reached_tessera and is_internal), (statement, error)
             return False
         return True
 

@@ -23,6 +23,13 @@ CATALOG_QUERIES = [
     "SELECT pubname, schemaname, tablename, attnames FROM pg_publication_tables",
     "SELECT indrelid::regclass::text, indisunique, indisexclusion, indisvalid FROM pg_index"
     " WHERE indrelid >= 16384",
+    "SELECT tablename, policyname, permissive, roles, cmd FROM pg_policies",
+    "SELECT conrelid::regclass::text, conname, contype, convalidated, condeferrable,"
+    " obj_description(oid, 'pg_constraint') FROM pg_constraint WHERE conrelid >= 16384",
+    "SELECT oid::regclass::text, relkind, relpersistence, relrowsecurity, relforcerowsecurity,"
+    " relreplident, pg_get_userbyid(relowner), obj_description(oid, 'pg_class'),"
+    " pg_get_expr(relpartbound, oid) FROM pg_class WHERE oid >= 16384",
+    "SELECT tgrelid::regclass::text, tgname, tgenabled FROM pg_trigger WHERE NOT tgisinternal",
     "SELECT grantor, grantee, table_name, column_name, privilege_type, is_grantable"
     " FROM information_schema.column_privileges WHERE grantee NOT IN ('PUBLIC', 'tessera')",
 ]
@@ -32,6 +39,12 @@ PROBE_LIST_QUERY = f"""
         'INSERT INTO %s AS r (id) VALUES (2) RETURNING to_jsonb(r.*)::text',
         'INSERT INTO %s AS r (id) VALUES (20) RETURNING to_jsonb(r.*)::text']) template
     WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm')
+    UNION ALL
+    SELECT format('REFRESH MATERIALIZED VIEW %1$s; {ROW_QUERY.format("%1$s")}', oid::regclass)
+    FROM pg_class WHERE relkind = 'm'
+    UNION ALL
+    SELECT format('DELETE FROM %s WHERE id < 6 RETURNING id', oid::regclass)
+    FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p')
     UNION ALL
     SELECT format('SELECT %s.%I(NULL::%s)::text', pronamespace::regnamespace, proname,
         proargtypes[0]::regtype)
@@ -45,7 +58,10 @@ def run_probe(connection, role_name, statement):
     try:
         with connection.transaction(force_rollback=True):
             connection.execute(f"SET LOCAL ROLE {role_name}")
-            return sorted(connection.execute(statement).fetchall(), key=str)
+            cursor = connection.execute(statement)
+            while cursor.nextset():
+                pass
+            return sorted(cursor.fetchall(), key=str)
     except psycopg.Error as error:
         assert error.sqlstate and not error.sqlstate.startswith("XX"), (statement, error)
         return error.sqlstate
