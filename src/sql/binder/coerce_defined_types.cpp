@@ -29,6 +29,21 @@ ExpressionPtr replace_value_column(const ExpressionPtr& node, uint32_t depth) {
   return make_expression(std::move(*copy));
 }
 
+// The whole row of a partition has no type name in stored text, and can have the columns of its
+// ancestor `target` in another order. Returns `values`, the fields of `source`, in that of
+// `target`.
+ExpressionList match_row_fields(TypeId source, TypeId target, ExpressionList values) {
+  if (!replaces_row_type(source) || !is_row_type(target)) return values;
+  const std::span<const RecordField> source_fields = get_record_fields(source);
+  ExpressionList matches;
+  for (const RecordField& field : get_record_fields(target)) {
+    const auto match = std::ranges::find(source_fields, field.name, &RecordField::name);
+    if (match == source_fields.end()) return values;
+    matches.push_back(values[match - source_fields.begin()]);
+  }
+  return matches.size() == values.size() ? matches : values;
+}
+
 }  // namespace
 
 ExpressionPtr set_domain(ExpressionPtr value, TypeId domain) {
@@ -111,6 +126,7 @@ ExpressionPtr ExpressionBuilder::coerce_to_composite(const ExpressionPtr& record
         .with_detail(std::move(detail));
   };
   const auto convert_fields = [&](ExpressionList values) {
+    values = match_row_fields(record->type.id, target, std::move(values));
     const std::span<const RecordField> fields = get_record_fields(target);
     if (values.size() != fields.size()) {
       throw make_error(

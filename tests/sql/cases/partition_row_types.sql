@@ -53,4 +53,11 @@ SELECT get_oldest()::orders, ARRAY[o]::orders[] FROM oldest o;
 ALTER TABLE orders DETACH PARTITION oldest;
 SELECT describe_row(o) FROM oldest o;
 SELECT compute_fee(o) FROM oldest o;
+-- The columns are matched by name.
+CREATE TABLE reordered (cents int, number int, year int);
+INSERT INTO reordered VALUES (900, 6, 2022);
+ALTER TABLE orders ATTACH PARTITION reordered FOR VALUES IN (2022);
+SELECT r, r::orders, compute_fee(r) FROM reordered r;
+CREATE VIEW fees AS SELECT compute_fee(r) FROM reordered r;
+SELECT * FROM fees;
 DROP SCHEMA partition_rows CASCADE;
