@@ -2,11 +2,9 @@
 
 #include <algorithm>
 
-namespace tessera {
+#include "catalog/column_order.h"
 
-bool is_table_or_partition(const RelationDescriptor& table, uint32_t oid) {
-  return oid == table.oid || table.partitioning.find_partition(oid) != nullptr;
-}
+namespace tessera {
 
 bool is_table_published(const RelationDescriptor& publication, const RelationDescriptor& table) {
   const auto& definition = publication.get_definition<PublicationDefinition>();
@@ -49,12 +47,12 @@ const PublishedSubset& get_published_subset(const RelationDescriptor& publicatio
 
 std::vector<uint32_t> list_published_columns(const RelationDescriptor& publication,
                                              const RelationDescriptor& table) {
-  std::vector<uint32_t> columns = get_published_subset(publication, table.oid).columns;
-  if (!columns.empty()) return columns;
-  for (uint32_t index = 0; index < table.columns.size(); ++index) {
-    if (!table.columns[index].is_dropped && !table.columns[index].is_generated)
-      columns.push_back(index);
-  }
+  const std::vector<uint32_t>& listed = get_published_subset(publication, table.oid).columns;
+  std::vector<uint32_t> columns = list_ordered_columns(table);
+  std::erase_if(columns, [&](uint32_t index) {
+    if (!listed.empty()) return !std::ranges::binary_search(listed, index);
+    return table.columns[index].is_dropped || table.columns[index].is_generated;
+  });
   return columns;
 }
 
@@ -86,7 +84,7 @@ std::vector<uint32_t> list_identity_columns(const RelationDescriptor& table,
                                             const std::vector<uint32_t>& published_columns) {
   std::vector<uint32_t> columns = list_identity_columns(table);
   const auto is_published = [&](uint32_t index) {
-    return std::ranges::binary_search(published_columns, index);
+    return std::ranges::count(published_columns, index) > 0;
   };
   if (!std::ranges::all_of(columns, is_published)) columns.clear();
   return columns;

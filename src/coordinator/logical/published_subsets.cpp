@@ -42,7 +42,7 @@ std::vector<uint32_t> list_subset_oids(const RelationDescriptor& entry,
                                        const RelationDescriptor& table) {
   std::vector<uint32_t> oids;
   for (const auto& [oid, subset] : entry.get_definition<PublicationDefinition>().subsets) {
-    if (is_table_or_partition(table, oid)) oids.push_back(oid);
+    if (table.contains_table(oid)) oids.push_back(oid);
   }
   return oids;
 }
@@ -89,27 +89,15 @@ Task<> check_partitioned_subsets(SessionContext& session, const RelationDescript
 }
 
 Task<> renumber_published_subsets(SessionContext& session, const RelationDescriptor& table,
-                                  const RelationDescriptor& parent) {
+                                  const ColumnNumbering& numbering) {
   const auto has_subset = [&](const RelationDescriptor& entry) {
     return !list_subset_oids(entry, table).empty();
-  };
-  const auto find_new_index = [&](uint32_t index) {
-    return parent.find_column(table.columns[index].name).value();
-  };
-  const auto renumber_placeholder = [&](Placeholder placeholder) {
-    if (placeholder.kind == Placeholder::Kind::kColumn)
-      placeholder.id = find_new_index(placeholder.id);
-    return format_placeholder(placeholder);
   };
   for (const DescriptorPtr& publication :
        co_await session.catalog.lock_entries(table.database_oid, has_subset)) {
     RelationDescriptor changed = *publication;
-    for (const uint32_t oid : list_subset_oids(*publication, table)) {
-      PublishedSubset& subset = std::get<PublicationDefinition>(changed.definition).subsets.at(oid);
-      std::ranges::transform(subset.columns, subset.columns.begin(), find_new_index);
-      std::ranges::sort(subset.columns);
-      subset.row_filter = replace_placeholders(subset.row_filter, renumber_placeholder);
-    }
+    for (const uint32_t oid : list_subset_oids(*publication, table))
+      numbering.renumber_user(oid, changed);
     co_await session.catalog.replace_entry(*publication, std::move(changed));
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/commands/ddl/dependencies.h"
+#include "coordinator/schema/catalog/column_numbering.h"
 #include "coordinator/state/session_context.h"
 #include "sql/parser/ast_schema_change.h"
 #include "sql/plan/evaluator.h"
@@ -14,10 +15,9 @@ Task<PublishedSubset> bind_published_subset(SessionContext& session,
 
 // Throws 22023 if a partitioned table has a subset without publish_via_partition_root.
 Task<> check_partitioned_subsets(SessionContext& session, const RelationDescriptor& publication);
-// Gives the subsets of `table` and its partitions the column indexes of `parent`, which has columns
-// of the same names.
+// Applies `numbering` to the subsets of `table` and its partitions.
 Task<> renumber_published_subsets(SessionContext& session, const RelationDescriptor& table,
-                                  const RelationDescriptor& parent);
+                                  const ColumnNumbering& numbering);
 
 // Removes `table` and its partitions from the publications in which they use the column `index`,
 // which is called `object`.

@@ -19,8 +19,7 @@ std::map<uint32_t, PublishedSubset> list_members(const RelationDescriptor& publi
                                                  const RelationDescriptor& table) {
   std::map<uint32_t, PublishedSubset> members;
   for (const uint32_t oid : publication.get_definition<PublicationDefinition>().table_oids) {
-    if (is_table_or_partition(table, oid))
-      members.emplace(oid, get_published_subset(publication, oid));
+    if (table.contains_table(oid)) members.emplace(oid, get_published_subset(publication, oid));
   }
   return members;
 }
@@ -41,7 +40,7 @@ bool PublishedTable::needs_old_rows() const {
   const auto has_subset = [&](const RequestedPublication& publication) {
     return std::ranges::any_of(
         publication.entry->get_definition<PublicationDefinition>().subsets,
-        [&](const auto& entry) { return is_table_or_partition(*table_, entry.first); });
+        [&](const auto& entry) { return table_->contains_table(entry.first); });
   };
   return is_identified_by_old_row(*table_, list_identity_columns(*table_)) ||
          std::ranges::any_of(table_->partitioning.get_tree().partitions, has_other_identity) ||

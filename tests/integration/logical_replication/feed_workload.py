@@ -21,6 +21,7 @@ TABLE_NAMES = ["sales", "items", *PARTITIONS]
 COLUMN_LAYOUTS = [
     f"({COLUMNS})",
     f"(dropped int, {COLUMNS}); ALTER TABLE {{name}} DROP dropped",
+    f"(note text, amount int, {KEY_COLUMNS}, {PRIMARY_KEY})",
 ]
 ROUTINES = """
     CREATE FUNCTION record_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN

@@ -79,6 +79,36 @@ def test_postgres_subscribes_to_restored_subsets(database, session):
         subscriber.execute("DROP SUBSCRIPTION subsets")
 
 
+def test_postgres_subscribes_to_partition_subsets(database, session):
+    """The initial copy and the stream apply the subsets of a root and of a reordered partition."""
+    session.run_query("""
+        CREATE TABLE sales (id int PRIMARY KEY, amount int, secret text) PARTITION BY RANGE (id);
+        CREATE TABLE archive (LIKE sales INCLUDING ALL) PARTITION BY RANGE (id);
+        CREATE TABLE old_sales PARTITION OF archive DEFAULT;
+        CREATE TABLE new_sales (secret text, amount int, id int PRIMARY KEY);
+        CREATE PUBLICATION changes FOR TABLE archive (id, amount) WHERE (amount > 0),
+            new_sales (id, amount) WHERE (amount > 1) WITH (publish_via_partition_root);
+        ALTER TABLE sales ATTACH PARTITION new_sales DEFAULT""")
+    insertion = """INSERT INTO {} SELECT g, g % 3, 'a' FROM generate_series({}, {}) AS g"""
+    session.run_query(f"{insertion.format('sales', 0, 2)}; {insertion.format('archive', 0, 2)}")
+    with run_postgres_server() as server, server.open_connection() as subscriber:
+        def wait_for_ids(name, *ids):
+            query = f"SELECT id, amount, secret FROM {name} ORDER BY id"
+            expected_rows = [(id, id % 3, None) for id in ids]
+            wait_until(lambda: subscriber.execute(query).fetchall() == expected_rows)
+
+        for name in ("archive", "new_sales"):
+            subscriber.execute(TABLE.replace("items", name))
+        command = "CREATE SUBSCRIPTION partitions CONNECTION {} PUBLICATION changes"
+        subscriber.execute(sql.SQL(command).format(database.get_conninfo()))
+        wait_for_ids("archive", 1, 2)
+        wait_for_ids("new_sales", 2)
+        session.run_query(f"{insertion.format('sales', 3, 5)}; {insertion.format('archive', 3, 5)}")
+        wait_for_ids("archive", 1, 2, 4, 5)
+        wait_for_ids("new_sales", 2, 5)
+        subscriber.execute("DROP SUBSCRIPTION partitions")
+
+
 def test_drop_owned_drops_publication(database, session):
     """It keeps another role's table of the same name."""
     role = database.database_name

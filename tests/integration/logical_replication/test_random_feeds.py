@@ -19,6 +19,9 @@ from integration.logical_replication.feed_workload import (
 TRANSACTION_COUNT = 25
 MARKER_SCHEMA = """CREATE TABLE markers (id int); CREATE PUBLICATION markers FOR TABLE markers;
                    CREATE UNLOGGED TABLE attempts (id int)"""
+PUBLISHED_TABLES_QUERY = """
+    SELECT pubname, tablename, attnames::text, rowfilter FROM pg_publication_tables
+    ORDER BY pubname, tablename"""
 
 
 @dataclass
@@ -34,7 +37,7 @@ class NetEffect:
 
 class EffectConsumer(Consumer):
     def decode_row(self, relation_oid, values):
-        return tuple(sorted(zip(self.column_names[relation_oid], values)))
+        return tuple(zip(self.column_names[relation_oid], values))
 
     def read_effects(self, has_full_identity):
         """Returns the NetEffect of the next transaction for each table name."""
@@ -151,6 +154,7 @@ def test_feed_equals_that_of_postgres(database, oracle, seed):
     for index in range(first_index, TRANSACTION_COUNT):
         effects = [consumer.read_effects(workload.has_full_identity) for consumer in consumers]
         compare_effects(*effects, index)
+    check_equal(*(session.run_query(PUBLISHED_TABLES_QUERY) for session in sessions))
     for name in TABLE_NAMES:
         query = f"SELECT id, year, month, amount, note FROM {name} ORDER BY 1, 2, 3, 4, 5"
         check_equal(*(session.try_query(query).rows for session in sessions))

@@ -261,7 +261,7 @@ Task<> attach_partition(SessionContext& session, DescriptorPtr parent,
   // An older snapshot can see rows in a table that is empty now.
   if (has_rows || co_await has_committed_entry(session, *table)) tree.attachment_id = allocate_id();
   co_await session.catalog.delete_entry(*table);
-  co_await renumber_published_subsets(session, *table, *parent);
+  if (!numbering.is_identity()) co_await renumber_published_subsets(session, *table, numbering);
   co_await store_partition_tree(session, root, changed, std::move(tree));
   if (has_rows) {
     co_await copy_attached_rows(session, *table);
@@ -315,7 +315,7 @@ Task<> detach_partition(SessionContext& session, DescriptorPtr parent, const ast
   if (!numbering.is_identity()) {
     co_await renumber_key_copies(session, *partition, *detached);
     co_await renumber_users(session, *detached, numbering);
-    co_await renumber_published_subsets(session, *partition, *detached);
+    co_await renumber_published_subsets(session, *detached, numbering);
   }
   co_await follow_row_type_change(session, detached);
 }

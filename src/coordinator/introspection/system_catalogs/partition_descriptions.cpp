@@ -114,7 +114,10 @@ void number_columns_in_order(std::vector<DescriptorPtr>& entries) {
   }
   if (numberings.empty()) return;
   for (DescriptorPtr& entry : entries) {
-    for (const uint32_t oid : list_dependencies(*entry)) {
+    std::set<uint32_t> used_oids = list_dependencies(*entry);
+    for (const auto& [oid, subset] : entry->get_definition<PublicationDefinition>().subsets)
+      used_oids.insert(oid);
+    for (const uint32_t oid : used_oids) {
       const auto numbering = numberings.find(oid);
       if (numbering == numberings.end()) continue;
       const auto user = std::make_shared<RelationDescriptor>(*entry);

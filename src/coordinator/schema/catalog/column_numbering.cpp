@@ -24,6 +24,14 @@ void ColumnNumbering::renumber_indexes(std::vector<uint32_t>& indexes) const {
   for (uint32_t& index : indexes) index = new_indexes_[index].value_or(0);
 }
 
+void ColumnNumbering::renumber_text(std::string& text) const {
+  text = replace_placeholders(text, [&](Placeholder placeholder) {
+    if (placeholder.kind == Placeholder::Kind::kColumn)
+      placeholder.id = new_indexes_[placeholder.id].value_or(0);
+    return format_placeholder(placeholder);
+  });
+}
+
 std::vector<uint32_t> ColumnNumbering::renumber_order(const std::vector<uint32_t>& indexes) const {
   std::vector<uint32_t> order = indexes;
   renumber_indexes(order);
@@ -55,13 +63,7 @@ void ColumnNumbering::renumber_partitions(RelationDescriptor& table) const {
 
 RelationDescriptor ColumnNumbering::renumber_table(RelationDescriptor table) const {
   const auto get_new_index = [this](uint32_t index) { return new_indexes_[index].value_or(0); };
-  for (std::string* text : list_stored_texts(table)) {
-    *text = replace_placeholders(*text, [&](Placeholder placeholder) {
-      if (placeholder.kind == Placeholder::Kind::kColumn)
-        placeholder.id = get_new_index(placeholder.id);
-      return format_placeholder(placeholder);
-    });
-  }
+  for (std::string* text : list_stored_texts(table)) renumber_text(*text);
   if (table.partitioning) renumber_partitions(table);
   std::vector<ColumnDescriptor> columns = new_columns_;
   for (size_t old_index = 0; old_index < table.columns.size(); ++old_index) {
@@ -119,6 +121,13 @@ void ColumnNumbering::renumber_user(uint32_t oid, RelationDescriptor& user) cons
   for (PolicyDescriptor& policy : user.policies) {
     renumber_sources(policy.using_condition.sources);
     renumber_sources(policy.check_condition.sources);
+  }
+  auto* publication = std::get_if<PublicationDefinition>(&user.definition);
+  if (publication != nullptr && publication->subsets.contains(oid)) {
+    PublishedSubset& subset = publication->subsets.at(oid);
+    renumber_indexes(subset.columns);
+    std::ranges::sort(subset.columns);
+    renumber_text(subset.row_filter);
   }
   auto* sequence = std::get_if<SequenceDefinition>(&user.definition);
   if (sequence != nullptr && sequence->owner_table_oid == oid)

@@ -31,6 +31,7 @@ class ColumnNumbering {
 
  private:
   void renumber_indexes(std::vector<uint32_t>& indexes) const;
+  void renumber_text(std::string& text) const;
   void renumber_partitions(RelationDescriptor& table) const;
   void renumber_source(ViewSource& source) const;
 

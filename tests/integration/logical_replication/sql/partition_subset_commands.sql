@@ -1,7 +1,7 @@
 SET client_min_messages = error;
 CREATE TABLE sales (id int, year int, amount int, note text) PARTITION BY LIST (year);
 CREATE TABLE year_1 PARTITION OF sales FOR VALUES IN (1);
-CREATE TABLE year_2 (dropped int, LIKE sales);
+CREATE TABLE year_2 (dropped int, note text, amount int, id int, year int);
 ALTER TABLE year_2 DROP dropped;
 CREATE MATERIALIZED VIEW totals AS SELECT 1;
 SELECT pg_relation_is_publishable(name) FROM unnest('{sales,year_1,totals}'::regclass[]) AS name;
