@@ -57,6 +57,11 @@ COLUMN_TEMPLATES = [
     "ALTER TABLE {table} ALTER {column} SET DEFAULT '{number}'",
     "ALTER TABLE root ADD CHECK ({column}::text <> '6' OR id <> {number})",
     "ALTER TABLE {partition} ADD CHECK ({column}::text <> '6' OR id <> {number})",
+    "ALTER TABLE {plain} ADD {column} bigint GENERATED ALWAYS AS (id + k) STORED",
+    "ALTER TABLE {leaf} RENAME TO {leaf2}",
+    "ALTER TABLE {table} ADD FOREIGN KEY (id) REFERENCES keys ON DELETE CASCADE",
+    "CREATE OR REPLACE TRIGGER {name} BEFORE UPDATE OF {column} ON {leaf} FOR EACH ROW"
+    " WHEN (NEW.{column2} IS NULL) EXECUTE FUNCTION skip_row()",
     "ALTER FUNCTION {function} RENAME TO {function2}",
     "DROP FUNCTION {function} {cascade}",
     "CREATE OR REPLACE FUNCTION {function}(text) RETURNS int IMMUTABLE LANGUAGE sql"
@@ -102,6 +107,10 @@ ROW_TEMPLATES = [
     "DELETE FROM {table} WHERE {column} = '{number}' AND k = {number2} RETURNING *",
     "SELECT * FROM {relation} WHERE {column} = '{number}'",
     "SELECT x::text, (x).* FROM {table} x",
+    "DELETE FROM keys WHERE id = {number} AND id = {number2}; INSERT INTO keys VALUES ({number})",
+    "MERGE INTO {leaf} x USING (SELECT {number} id) y ON x.id = y.id"
+    " WHEN MATCHED THEN UPDATE SET {column} = '{number2}'"
+    " WHEN NOT MATCHED THEN INSERT VALUES ('{number}', '{number}', '{number}', '{number2}')",
     "SELECT {body}()",
     "SELECT describe_row(x) FROM {table} x",
     "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC; SET LOCAL ROLE reader; TABLE {plain}",
@@ -124,7 +133,12 @@ PROBES = [
 
 def generate_tables(generator: random.Random) -> list[str]:
     """Each table has the same columns, in an order of its own, and can have a dropped one."""
-    statements = ["CREATE EXTENSION pg_trgm", COLUMN_TEMPLATES[-1].format(function="f1")]
+    statements = [
+        "CREATE EXTENSION pg_trgm",
+        COLUMN_TEMPLATES[-1].format(function="f1"),
+        "CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+        "CREATE TABLE keys (id int PRIMARY KEY); INSERT INTO keys SELECT generate_series(1, 6)",
+    ]
     for name in TABLES:
         columns = [*COLUMNS, *["unused int"] * generator.randrange(2)]
         if generator.random() < 0.6:

@@ -46,7 +46,9 @@ const ViewDefinition* find_policy_condition(const RelationDescriptor& table,
                                             std::string_view text) {
   for (const PolicyDescriptor& policy : table.policies) {
     for (const ViewDefinition* condition : list_conditions(policy)) {
-      if (!text.empty() && condition->query == text) return condition;
+      if (!condition->query.empty() && text.starts_with(condition->query) &&
+          make_policy_tree(*condition).expressions.front() == text)
+        return condition;
     }
   }
   return nullptr;
@@ -187,6 +189,17 @@ std::string format_exclusion(const CatalogReader& catalog, const RelationObject&
 }
 
 }  // namespace
+
+ExpressionTree make_policy_tree(const ViewDefinition& condition) {
+  if (condition.query.empty()) return {};
+  // After a rename, two conditions can have the same text and read other tables or columns.
+  std::string text = condition.query;
+  for (const ViewSource& source : condition.sources) {
+    text += fmt::format(" {} {}", source.oid, format_qualified_name(source.local_name));
+    for (const std::string& name : source.local_column_names) text += ' ' + format_name(name);
+  }
+  return {{std::move(text)}};
+}
 
 Value encode_expression_tree(const ExpressionTree& tree) {
   if (tree.expressions.empty()) return {};

@@ -21,6 +21,8 @@ struct ExpressionTree {
   uint32_t domain_oid = 0;
 };
 
+// The tree of a policy's absent condition has no expression.
+ExpressionTree make_policy_tree(const ViewDefinition& condition);
 // Returns NULL for a tree without expressions.
 Value encode_expression_tree(const ExpressionTree& tree);
 // Throws 22023 if `value` is not a result of encode_expression_tree.

@@ -14,7 +14,7 @@ std::span<const PolicyDescriptor> list_policies(const RelationObject& relation) 
 }
 
 Value encode_policy_condition(const ViewDefinition& condition) {
-  return condition.query.empty() ? Value() : encode_expression_tree({{condition.query}});
+  return encode_expression_tree(make_policy_tree(condition));
 }
 
 void write_pg_policy(const CatalogReader& catalog, SystemRows& rows) {
@@ -46,7 +46,7 @@ void write_pg_policies(const CatalogReader& catalog, SystemRows& rows) {
     const auto format_condition = [&](const ViewDefinition& condition) {
       if (condition.query.empty()) return Value();
       return Value::from_string(
-          format_expression_tree(catalog, table, {{condition.query}}, /*is_pretty=*/false));
+          format_expression_tree(catalog, table, make_policy_tree(condition), /*is_pretty=*/false));
     };
     for (const PolicyDescriptor& policy : list_policies(relation)) {
       std::set<std::string_view> names;
