@@ -142,6 +142,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [foreign-keys](foreign-keys.md) | Foreign keys use PostgreSQL's row lock modes. |
 | [row-relocation](row-relocation.md) | An update of the distribution column moves the row. |
 | [partitioning](partitioning.md) | Partitions share their root's relation. |
+| [row-movement-triggers](row-movement-triggers.md) | A row that moves between partitions stays one update, unless a `BEFORE INSERT` trigger must run. |
 | [materialized-views](materialized-views.md) | A materialized view is a table with a query. |
 | [sequences](sequences.md) | Coordinators reserve ranges of values. |
 

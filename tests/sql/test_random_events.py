@@ -18,8 +18,9 @@ from harness.seeds import list_seeds
 STATEMENT_COUNT = 25
 TABLES = ["parents", "children"]
 TIMINGS = ["", "DEFERRABLE", "INITIALLY DEFERRED"]
-SCHEMA = """
-    DROP SCHEMA IF EXISTS events CASCADE; CREATE SCHEMA events; SET search_path = events;
+DROP_OBJECTS = "DROP SCHEMA IF EXISTS events CASCADE; DROP ROLE IF EXISTS event_user"
+SCHEMA = DROP_OBJECTS + """;
+    CREATE SCHEMA events; SET search_path = events;
     {tables};
     CREATE INDEX ON children (parent_id, id);
     CREATE TABLE calls (number int PRIMARY KEY, description text);
@@ -50,7 +51,7 @@ POLICIES = [
 ]
 RESTRICT_SESSION = """
     ALTER TABLE {table} ENABLE ROW LEVEL SECURITY; CREATE POLICY numbers ON {table} {policy};
-    DO 'BEGIN CREATE ROLE event_user; EXCEPTION WHEN duplicate_object THEN END';
+    CREATE ROLE event_user;
     GRANT ALL ON SCHEMA events TO PUBLIC; GRANT ALL ON ALL TABLES IN SCHEMA events TO PUBLIC;
     SET ROLE event_user"""
 # `changed` is the row of the event.
@@ -224,4 +225,4 @@ def test_events_equal_postgres(
                 expected = run_statement(oracle, statement)
                 assert run_statement(connection, statement) == expected, ";\n".join(history)
         for server in (oracle, connection):
-            server.execute("ROLLBACK; RESET ROLE; DROP SCHEMA events CASCADE")
+            server.execute(f"ROLLBACK; RESET ROLE; {DROP_OBJECTS}")

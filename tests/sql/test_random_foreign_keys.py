@@ -110,4 +110,4 @@ def test_results_equal_postgres(
                 expected = run_statement(oracle, statement)
                 assert run_statement(connection, statement) == expected, ";\n".join(history)
         for server in (oracle, connection):
-            server.execute("ROLLBACK")
+            server.execute(f"ROLLBACK; DROP TABLE {', '.join(TABLES)}")

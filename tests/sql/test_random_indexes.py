@@ -146,3 +146,5 @@ def test_results_equal_postgres(
             assert run_statement(connection, statement) == run_statement(oracle, statement), (
                 statement, definition)
         connection.execute("SELECT tessera_check_indexes('indexed')")
+        for server in (oracle, connection):
+            server.execute("ROLLBACK; DROP TABLE indexed")

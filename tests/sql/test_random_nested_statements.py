@@ -25,8 +25,9 @@ STEP_COUNT = 25
 ITEM_COUNT = 24
 # A worker with 256 MiB spills a transaction after a few such rows.
 SPILLING_PADDING_SIZE = 250_000
-SCHEMA = """
-    DROP SCHEMA IF EXISTS nested CASCADE; CREATE SCHEMA nested; SET search_path = nested;
+DROP_OBJECTS = "DROP SCHEMA IF EXISTS nested CASCADE; DROP ROLE IF EXISTS nested_user"
+SCHEMA = DROP_OBJECTS + """;
+    CREATE SCHEMA nested; SET search_path = nested;
     CREATE TABLE items (id int PRIMARY KEY, code int, amount int CHECK (amount < 40),
                         padding text DEFAULT repeat('x', {padding_size})) {layout};
     CREATE TABLE lines (id int PRIMARY KEY, item_id int REFERENCES items {key_options});
@@ -57,7 +58,7 @@ POLICIES = [
 ]
 RESTRICT_SESSION = """
     ALTER TABLE items ENABLE ROW LEVEL SECURITY; CREATE POLICY numbers ON items {policy};
-    DO 'BEGIN CREATE ROLE nested_user; EXCEPTION WHEN duplicate_object THEN END';
+    CREATE ROLE nested_user;
     GRANT ALL ON SCHEMA nested TO PUBLIC; GRANT ALL ON ALL TABLES IN SCHEMA nested TO PUBLIC;
     ALTER MATERIALIZED VIEW amounts OWNER TO nested_user; SET ROLE nested_user"""
 DISTRIBUTION_COLUMNS = {
@@ -290,3 +291,5 @@ def test_results_equal_postgres(
         assert run_statement(connection, READ_TABLES) == run_statement(oracle, READ_TABLES)
         expected = wait_for_notifications(oracle, expected_payloads)
         assert wait_for_notifications(connection, payloads) == expected, ";\n".join(history)
+        for server in (oracle, connection):
+            server.execute(DROP_OBJECTS)
