@@ -8,4 +8,6 @@
 
 **Fix:** The `pg_node_tree` value also has the sources and their column names.
 
-**Tests:** `renamed_policy_columns.sql`.
+A condition with a subquery also lacked the casts that keep a view's calls from taking a later overload. It is printed like a view's query.
+
+**Tests:** `renamed_policy_columns.sql`, and `subquery_policy` in `test_definitions_keep_their_meaning`.

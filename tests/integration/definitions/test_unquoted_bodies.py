@@ -6,7 +6,8 @@ import pytest
 
 from harness.postgres_server import run_postgres_server
 from harness.programs import run_program, run_psql
-from harness.promises import check_equal
+from harness.promises import check_equal, known_bug
+from harness.statements import fetch_value, get_sqlstate
 
 FORMS = (Path(__file__).parent / "sql" / "body_forms.sql").read_text()
 # Each new name could capture a name in a body.
@@ -115,3 +116,19 @@ def test_composite_parameter_hides_table_of_body(check_sql_case):
 def test_domain_check_function_loses_body(check_sql_case):
     """TYPE-1: DDL refuses a check that the writes of the domain could not evaluate."""
     check_sql_case()
+
+
+@known_bug
+def test_printed_body_locks_table_beside_hidden_column(database):
+    """BAK-2: the printed body of a function can lock the rows that the original locks."""
+    with database.open_connection() as connection:
+        connection.execute("""
+            CREATE TABLE items (id int, amount int);
+            CREATE FUNCTION lock_items() RETURNS TABLE (id int, first int, second int) BEGIN ATOMIC
+                SELECT pairs.* FROM items locked, (items JOIN items other USING (id)) pairs
+                    WHERE locked.id = pairs.id FOR UPDATE OF locked;
+            END;
+            ALTER TABLE items ADD added int""")
+        query = "SELECT pg_get_functiondef('lock_items'::regproc)"
+        printed_call = fetch_value(connection, query) + "; SELECT lock_items()"
+        check_equal(get_sqlstate(connection, printed_call), "00000")

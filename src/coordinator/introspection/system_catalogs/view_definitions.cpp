@@ -337,6 +337,16 @@ std::string unpin_overloads(const CatalogReader& catalog, const RelationDescript
   return text;
 }
 
+// Returns the query of a view or of a policy's condition, for format_portable_query.
+std::string print_pinned_query(const CatalogReader& catalog, const BindingContext& context,
+                               const RelationDescriptor& owner) {
+  const ast::Statement stored_query{
+      .node = parse_query_text(expand_definition(catalog, owner, owner.get_view().query,
+                                                 /*pins_overloads=*/true))};
+  return hide_added_columns(catalog, context, owner,
+                            QueryPrinter(catalog, owner, stored_query).print_query(context));
+}
+
 }  // namespace
 
 PolicyText format_policy_condition(const CatalogReader& catalog, const RelationDescriptor& table,
@@ -366,7 +376,10 @@ PolicyText format_policy_condition(const CatalogReader& catalog, const RelationD
   };
   result.text = format_expression(*query.where, {.replace_expression = use_current_name});
   if (!result.has_subquery) return result;
-  result.text = format_expression(*query.where);
+  const ast::SelectStatement portable_query = parse_query_text(unpin_overloads(
+      catalog, owner,
+      format_portable_query(catalog, context, owner, print_pinned_query(catalog, context, owner))));
+  result.text = format_expression(*portable_query.where);
   if (!item.alias.empty()) {
     std::vector<std::string> aliases;
     for (const std::string& name : item.column_aliases) aliases.push_back(format_name(name));
@@ -382,12 +395,7 @@ std::string format_view(const CatalogReader& catalog, const RelationObject& view
   BindingContext context = catalog.create_binding_context();
   context.tables = catalog.get_objects().get_queryable_entries();
   const RelationDescriptor& descriptor = *view.descriptor;
-  const ast::Statement stored_query{
-      .node = parse_query_text(expand_definition(catalog, descriptor, descriptor.get_view().query,
-                                                 /*pins_overloads=*/true))};
-  const std::string text =
-      hide_added_columns(catalog, context, descriptor,
-                         QueryPrinter(catalog, descriptor, stored_query).print_query(context));
+  const std::string text = print_pinned_query(catalog, context, descriptor);
   // The definition must name the columns, which CREATE VIEW or ALTER VIEW can have renamed.
   const std::optional<std::string> named_text =
       has_result_names(context, descriptor) ? text : add_output_aliases(context, descriptor, text);
