@@ -10,4 +10,4 @@
 
 **Cost:** After an abandonment, the first backup through each event loop probes every table.
 
-**Tests:** `test_archive_waits_for_repair_of_lost_rewrites`.
+**Tests:** `test_archive_waits_for_repair_of_lost_rewrite`.

@@ -10,38 +10,38 @@ from integration.backups.archive_support import SMALL_CLUSTER, get_archive_statu
 from integration.recovery.test_abandoned_schema_changes import run_until_success
 from integration.recovery.test_operator_runbooks import abandon_workers, try_abandonment
 
-TABLE_NAMES = [f"orders_{index}" for index in range(8)]
 ROW_COUNT = 100
 
 
 @pytest.mark.slow
-def test_archive_waits_for_repair_of_lost_rewrites(start_cluster, tmp_path):
+def test_archive_waits_for_repair_of_lost_rewrite(start_cluster, tmp_path):
     """BAK-1: until the repair, some shards lack the relations that the catalog names."""
     source = start_cluster(workers=4, threads=1, coordinators=1)
     session = source.open_session()
-    for name in TABLE_NAMES:
-        session.run_query(f"""
-            CREATE TABLE {name} (id int PRIMARY KEY, cents int);
-            SELECT create_distributed_table('{name}', 'id');
-            INSERT INTO {name} SELECT generate_series(1, {ROW_COUNT}), 1""")
+    # The repair repeats the rewrite with its original now(), so `delay` slows only the repair.
+    session.run_query(f"""
+        CREATE FUNCTION delay(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_sleep(0.1) WHERE clock_timestamp() > now() + interval '15 s';
+            RETURN $1; END $$;
+        CREATE TABLE orders (id int PRIMARY KEY, cents int);
+        SELECT create_distributed_table('orders', 'id');
+        INSERT INTO orders SELECT generate_series(1, {ROW_COUNT}), 1""")
     source.run_tool("archive", "start", tmp_path)
     assert source.wait_for_catch_up()
     replica_names = read_placements(session.connection)[0][1]
     [survivor_name] = set(source.list_nodes("worker")) - set(replica_names)
     source.kill_nodes(survivor_name)
-    for name in TABLE_NAMES:
-        run_until_success(session, f"ALTER TABLE {name} ALTER cents TYPE numeric USING cents * 2")
+    run_until_success(session, "ALTER TABLE orders ALTER cents TYPE numeric USING delay(cents)")
     source.kill_nodes(*replica_names[1:])
     source.start_node(survivor_name)
     assert all(try_abandonment(source, name, 90) for name in replica_names[1:])
-    wait_until(lambda: source.run_script(
-        "SELECT gap_end_time IS NOT NULL FROM tessera_archive", check=False) == "t", 120)
+    query = "SELECT gap_end_time IS NOT NULL FROM tessera_archive"
+    wait_until(lambda: source.run_script(query, check=False) == "t", 120)
     wait_for_archive(source)
 
     target = start_cluster(**SMALL_CLUSTER)
     target.run_tool("restore", tmp_path, "--to-time", get_archive_status(source)["gap_end_time"])
-    row_counts = [int(target.run_script(f"SELECT count(*) FROM {name}")) for name in TABLE_NAMES]
-    check_equal(row_counts, [ROW_COUNT] * len(TABLE_NAMES))
+    check_equal(target.run_script("SELECT count(*) FROM orders"), str(ROW_COUNT))
 
 
 @pytest.mark.slow
