@@ -234,6 +234,17 @@ PartitionProperties get_partition_properties(const RelationDescriptor& table) {
   return properties;
 }
 
+std::optional<uint32_t> find_partition_primary_key(const RelationDescriptor& partition) {
+  for (uint32_t oid = partition.oid; oid != 0;) {
+    const Partition& ancestor = partition.partitioning.get_partition(oid);
+    const auto index = std::ranges::find(partition.indexes, ancestor.properties.primary_key_oid,
+                                         &IndexDescriptor::oid);
+    if (index != partition.indexes.end()) return index - partition.indexes.begin();
+    oid = ancestor.parent_oid;
+  }
+  return std::nullopt;
+}
+
 RelationDescriptor merge_partition(RelationDescriptor root, const RelationDescriptor& partition,
                                    const RelationDescriptor& changed) {
   reject_shared_changes(partition, changed);

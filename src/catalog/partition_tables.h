@@ -36,6 +36,9 @@ RelationDescriptor merge_partition(RelationDescriptor root, const RelationDescri
                                    const RelationDescriptor& changed);
 // Returns the properties of a partition or of a table that becomes one.
 PartitionProperties get_partition_properties(const RelationDescriptor& table);
+// Returns the position of the index that stands for the primary key of `partition` or of an
+// ancestor other than the root.
+std::optional<uint32_t> find_partition_primary_key(const RelationDescriptor& partition);
 
 // Returns the indexes that can have entries for the rows of the partition `oid`.
 std::vector<RelationId> list_index_ids(const RelationDescriptor& root, uint32_t oid);

@@ -406,3 +406,20 @@ def test_dump_of_postgres_repeats_check_of_partition(database, postgres_environm
         ALTER TABLE t ADD CONSTRAINT small CHECK (id < 8)"""
     check_equal(database.run_script(script, check=False),
                 run_psql(script, postgres_environment, check=False))
+
+
+def test_partitions_inherit_primary_key_of_partition(database, postgres_environment):
+    """BAK-6: the root has no primary key. PostgreSQL needs one to publish deletions."""
+    script = """
+        CREATE TABLE root (id int) PARTITION BY LIST (id);
+        CREATE TABLE middle PARTITION OF root DEFAULT PARTITION BY LIST (id);
+        ALTER TABLE middle ADD PRIMARY KEY (id);
+        CREATE TABLE leaf PARTITION OF middle DEFAULT;
+        CREATE TABLE former PARTITION OF middle FOR VALUES IN (1);
+        ALTER TABLE middle DETACH PARTITION former"""
+    query = "SELECT conname, contype FROM pg_constraint WHERE conrelid >= 16384 ORDER BY 1"
+    expected = ["former_pkey|p", "leaf_pkey|p", "middle_pkey|p"]
+    database.run_script(script)
+    dump = run_program("pg_dump", environment=database.get_tool_environment()).stdout
+    for environment in (postgres_environment, database.create_database().get_tool_environment()):
+        check_equal(run_psql(dump + query, environment).split(), expected)

@@ -187,6 +187,9 @@ Task<> adopt_inherited_objects(SessionContext& session, const RelationDescriptor
   SessionCatalog& catalog = session.catalog;
   const PartitionProperties properties = get_partition_properties(partition);
   std::vector<std::string> used_names;
+  if (const auto position = find_partition_primary_key(partition);
+      position && table.primary_key.empty())
+    table.primary_key_oid = table.indexes[*position].oid;
   IndexDescriptor primary_key = make_primary_key_index(table);
   primary_key.oid = table.primary_key_oid;
   std::vector<IndexDescriptor*> indexes;

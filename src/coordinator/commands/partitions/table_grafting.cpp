@@ -191,9 +191,9 @@ void extract_partition(const RelationDescriptor& partition, RelationDescriptor& 
   adopt_objects(table.check_constraints);
   adopt_objects(table.foreign_keys);
   adopt_objects(table.triggers);
-  const auto own_key = std::ranges::find(
-      table.indexes, get_partition_properties(partition).primary_key_oid, &IndexDescriptor::oid);
-  if (own_key != table.indexes.end() && table.primary_key.empty()) {
+  if (const auto position = find_partition_primary_key(partition);
+      position && table.primary_key.empty()) {
+    const auto own_key = table.indexes.begin() + *position;
     for (const IndexKey& key : own_key->keys) table.primary_key.push_back(key.column.value());
     table.primary_key_name = own_key->name;
     table.primary_key_oid = own_key->oid;

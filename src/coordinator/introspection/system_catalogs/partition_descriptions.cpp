@@ -52,6 +52,10 @@ class PartitionDescriber {
           object.oid = derive_copy_oid(partition, object.oid);
       }
     };
+    // RelationObject::is_primary_key and the choice of its name need only the OID.
+    const std::optional<uint32_t> key_position =
+        table.primary_key.empty() ? find_partition_primary_key(table) : std::nullopt;
+    if (key_position) table.primary_key_oid = table.indexes[*key_position].oid;
     for (IndexDescriptor& index : table.indexes) {
       if (table.is_inherited(index.partition_oid)) index.name = choose_index_name(table, index);
     }
@@ -60,11 +64,10 @@ class PartitionDescriber {
       index.oid = table.primary_key_oid;
       table.primary_key_name = choose_index_name(table, index);
       table.primary_key_oid = derive_copy_oid(partition, index.oid);
-    } else {
-      // RelationObject::is_primary_key needs only the OID.
-      table.primary_key_oid = partition.properties.primary_key_oid;
     }
     copy_objects(table.indexes);
+    if (table.primary_key.empty())
+      table.primary_key_oid = key_position ? table.indexes[*key_position].oid : 0;
     copy_objects(table.check_constraints);
     copy_objects(table.foreign_keys);
     copy_objects(table.triggers);
