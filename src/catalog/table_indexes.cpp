@@ -52,17 +52,6 @@ std::string_view get_access_method_name(const IndexDescriptor& index) {
   return index.is_inverted ? "gin" : index.is_hash ? "hash" : "btree";
 }
 
-std::pair<std::string, std::string> get_inherited_name_parts(const RelationDescriptor& table,
-                                                             const IndexDescriptor& index) {
-  if (index.oid == table.primary_key_oid) return {"", "pkey"};
-  std::string columns;
-  for (const IndexKey& key : index.keys)
-    columns += (key.column ? table.columns[*key.column].name : "expr") + '_';
-  for (const uint32_t column : index.included_columns) columns += table.columns[column].name + '_';
-  columns.pop_back();
-  return {std::move(columns), get_name_suffix(index)};
-}
-
 void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id) {
   table.primary_key_index_id = allocate_id();
   for (IndexDescriptor& index : table.indexes) {

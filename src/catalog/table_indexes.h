@@ -32,10 +32,6 @@ inline const char* get_name_suffix(const IndexDescriptor& index) {
   return index.is_exclusion ? "excl" : index.is_constraint ? "key" : "idx";
 }
 
-// Returns the columns and the suffix in the name of a partition's copy of `index`.
-std::pair<std::string, std::string> get_inherited_name_parts(const RelationDescriptor& table,
-                                                             const IndexDescriptor& index);
-
 // Gives every index of `table` new, empty storage.
 void assign_index_ids(RelationDescriptor& table, absl::FunctionRef<RelationId()> allocate_id);
 RelationVersion get_index_storage(const IndexDescriptor& index);

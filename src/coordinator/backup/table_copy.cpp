@@ -6,6 +6,7 @@
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/distribution.h"
 #include "coordinator/commands/ddl/table_storage.h"
+#include "sql/binder/index_names.h"
 #include "sql/plan/stored_text.h"
 #include "types/type_dependencies.h"
 
@@ -115,19 +116,16 @@ Task<> copy_restored_indexes(SessionContext& session, const RelationDescriptor& 
         !source.is_covered(index.partition_oid))
       continue;
     bool is_copied = co_await adopt_index_text(session, source, index.predicate, table);
-    std::vector<std::string> key_names;
-    for (const IndexKey& key : index.keys) {
-      key_names.push_back(key.column ? source.columns.at(*key.column).name : "expr");
+    for (const IndexKey& key : index.keys)
       is_copied &= co_await adopt_index_text(session, source, key.expression, table);
-    }
     if (!is_copied) {
       response.add_notices(fmt::format(
           R"(index "{}" is omitted, because its expressions use other objects)", index.name));
       continue;
     }
-    index.name = co_await session.catalog.choose_relation_name(table.schema, table.name,
-                                                               absl::StrJoin(key_names, "_"),
-                                                               get_name_suffix(index), used_names);
+    index.name = co_await session.catalog.choose_relation_name(
+        table.schema, table.name, join_index_column_names(source, index), get_name_suffix(index),
+        used_names);
     index.oid = 0;
     index.partition_oid = 0;
     used_names.push_back(index.name);

@@ -202,6 +202,9 @@ ExpressionPtr ExpressionBuilder::check_domain(ExpressionPtr value, TypeId domain
     const ExpressionPtr body = check_domain(element, get_element_type(domain));
     return body == element ? value : build_let(ExpressionKind::kMapArray, type, value, body);
   }
+  if (const TypeId element_domain = find_element_domain(resolve_domain(domain));
+      element_domain != TypeId::kNone)
+    value = check_domain(std::move(value), get_array_type(element_domain));
   // The test of a constant can run during planning, and then leaves no trace in the plan.
   const bool has_column = value->contains_kind(ExpressionKind::kColumn);
   const std::pair key(domain, has_column);

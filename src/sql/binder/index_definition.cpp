@@ -1,7 +1,6 @@
 #include "sql/binder/index_definition.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/str_join.h>
 
 #include "catalog/table_indexes.h"
 #include "sql/binder/bound_form.h"
@@ -11,7 +10,6 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/inverted_key_types.h"
 #include "sql/binder/linguistic_order.h"
-#include "sql/binder/select_list.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/binder/stored_text_writer.h"
 #include "sql/plan/stored_text.h"
@@ -198,26 +196,6 @@ void append_new_index(const NewIndex& index, RelationDescriptor& table) {
     if (std::ranges::count(table.references, reference.oid, &ObjectReference::oid) == 0)
       table.references.push_back(reference);
   }
-}
-
-std::string join_index_column_names(const ast::IndexDefinition& definition,
-                                    const BindingContext& context) {
-  std::vector<std::string> names;
-  const auto add_name = [&](const std::string& name) {
-    std::string unused_name = name;
-    for (int number = 1; absl::c_linear_search(names, unused_name); ++number) {
-      unused_name = name + std::to_string(number);
-    }
-    names.push_back(std::move(unused_name));
-  };
-  const StatementState state(context);
-  for (const ast::IndexElement& element : definition.elements) {
-    const std::string name =
-        element.expression ? derive_column_name(state, *element.expression) : element.column_name;
-    add_name(element.expression && name == "?column?" ? "expr" : name);
-  }
-  for (const std::string& name : definition.included_columns) add_name(name);
-  return absl::StrJoin(names, "_");
 }
 
 ExpressionPtr bind_index_key(StatementState& state, const RelationDescriptor& table,

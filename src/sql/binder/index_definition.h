@@ -19,9 +19,6 @@ struct NewIndex {
 NewIndex bind_index_definition(const ast::IndexDefinition& definition,
                                const RelationDescriptor& table, const BindingContext& context);
 void append_new_index(const NewIndex& index, RelationDescriptor& table);
-// Returns the part of a generated index name that follows the table's name.
-std::string join_index_column_names(const ast::IndexDefinition& definition,
-                                    const BindingContext& context);
 
 // Binds a key or the predicate of an index over the columns of `table`.
 ExpressionPtr bind_index_key(StatementState& state, const RelationDescriptor& table,

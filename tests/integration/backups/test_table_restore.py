@@ -76,7 +76,7 @@ def test_copy_has_columns_and_indexes_only(accident):
     ) == "integer text integer state amount text integer|f"
     assert cluster.run_script(
         "SELECT indexname FROM pg_indexes WHERE tablename = 'copy' ORDER BY 1").split() == [
-            "copy_code_key", "copy_expr_idx", "copy_pkey"]
+            "copy_code_key", "copy_lower_idx", "copy_pkey"]
     cluster.run_script("INSERT INTO copy (id, customer, state, total) VALUES (0, 77, 'new', 99999)")
     assert 'unique constraint "copy_pkey"' in cluster.run_script(
         "INSERT INTO copy (id, customer) VALUES (0, 78)", check=False)

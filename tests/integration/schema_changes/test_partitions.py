@@ -172,3 +172,14 @@ def test_change_feed_beside_partition_changes_in_one_transaction(database):
             action = "U" if values == row else "I"
             check_equal(consumer.read_transaction(), [(action, "accounts", (*values[:2], "9"))])
         consumer.connection.close()
+
+
+def test_attach_refuses_table_with_column_privilege(database):
+    """A partition cannot keep the privilege, which must not be revoked without an error."""
+    attachment = "ALTER TABLE accounts ATTACH PARTITION month_2 FOR VALUES IN (2)"
+    with database.open_connection() as connection:
+        connection.execute(SCHEMA + "; CREATE TABLE month_2 (LIKE accounts)")
+        connection.execute("GRANT SELECT (id) ON month_2 TO PUBLIC")
+        check_equal(get_sqlstate(connection, attachment), "0A000")
+        connection.execute("REVOKE SELECT (id) ON month_2 FROM PUBLIC")
+        connection.execute(attachment)

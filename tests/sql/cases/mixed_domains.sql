@@ -23,4 +23,29 @@ SELECT coalesce(NULL::cents[], '{-1}');
 SELECT coalesce(NULL::cents[], ARRAY[-id]) FROM items;
 SELECT array_append(prices, '-1') FROM items;
 SELECT prices || -1, prices = '{500}', array_position(prices, '1') FROM items;
+
+-- A domain over an array of a domain also tests the elements.
+CREATE DOMAIN quantity AS int NOT NULL CHECK (VALUE > 0);
+CREATE DOMAIN quantities AS quantity[];
+CREATE DOMAIN few_quantities AS quantities CHECK (cardinality(VALUE) < 3);
+CREATE TYPE shipment AS (counts quantities);
+CREATE TABLE pallets (id int PRIMARY KEY, counts quantities, top_counts few_quantities, raw_counts int[]);
+SELECT create_distributed_table('pallets', 'id') \g /dev/null
+SELECT '{1}'::quantities, NULL::quantities, '{1,2}'::few_quantities;
+SELECT '{0}'::quantities;
+SELECT '{NULL}'::quantities;
+SELECT ARRAY[0]::few_quantities;
+SELECT '{1,2,3}'::few_quantities;
+SELECT '({0})'::shipment;
+SELECT json_populate_record(NULL::shipment, '{"counts": [0]}');
+INSERT INTO pallets VALUES (1, '{1}', '{1}', '{0}');
+INSERT INTO pallets VALUES (2, '{0}');
+UPDATE pallets SET counts = raw_counts;
+UPDATE pallets SET top_counts[1] = id - 1;
+COPY pallets (id, top_counts) FROM STDIN;
+3	{0}
+\.
+ALTER TABLE pallets ALTER raw_counts TYPE quantities;
+DO $$ DECLARE counts quantities; BEGIN counts := ARRAY[0]; END $$;
+SELECT * FROM pallets;
 DROP SCHEMA mixed_domains CASCADE;

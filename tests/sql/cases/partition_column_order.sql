@@ -97,3 +97,39 @@ SELECT relname, opcname FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN
 DROP TABLE receipts;
 DROP FUNCTION parse_code;
 DROP EXTENSION pg_trgm;
+
+-- NEW and OLD have the type of the row's partition, whichever table the statement names.
+CREATE TABLE payments (id int, year int, payer int, payee int) PARTITION BY LIST (year);
+SELECT create_distributed_table('payments', 'id') \g /dev/null
+CREATE TABLE new_payments PARTITION OF payments FOR VALUES IN (2021);
+CREATE TABLE old_payments (payee int, payer int, year int, id int);
+CREATE TABLE audited_payments (LIKE old_payments);
+CREATE FUNCTION audit_payment() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    NEW.payer := NEW.payer + 1;
+    INSERT INTO audited_payments SELECT NEW.*;
+    RETURN NEW;
+END $$;
+CREATE TRIGGER audit_payment BEFORE INSERT OR UPDATE ON old_payments FOR EACH ROW EXECUTE FUNCTION audit_payment();
+ALTER TABLE payments ATTACH PARTITION old_payments FOR VALUES IN (2020);
+INSERT INTO payments VALUES (1, 2020, 10, 20), (2, 2021, 30, 40);
+INSERT INTO old_payments VALUES (60, 50, 2020, 3);
+UPDATE payments SET year = 2020 WHERE id = 2 RETURNING *;
+UPDATE payments SET payee = 70 WHERE id = 1 RETURNING *;
+SELECT * FROM audited_payments ORDER BY id, payer;
+SELECT * FROM payments ORDER BY id;
+DROP TABLE payments, audited_payments;
+DROP FUNCTION audit_payment;
+
+-- A copy of an index is named after the functions of its keys.
+CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN LOOP RETURN lower($1); END LOOP; END';
+CREATE TABLE labels (id int, label varchar) PARTITION BY LIST (id);
+CREATE TABLE labels_1 PARTITION OF labels FOR VALUES IN (1);
+CREATE INDEX ON labels (fold_case(label));
+CREATE INDEX ON labels (upper(label), (id + 1), (id * 2.5), (id::text), coalesce(label, ''));
+CREATE TABLE labels_2 (LIKE labels INCLUDING INDEXES);
+SELECT indexname FROM pg_indexes WHERE tablename LIKE 'labels__' ORDER BY 1;
+ALTER TABLE labels DETACH PARTITION labels_1;
+SELECT indexname FROM pg_indexes WHERE tablename = 'labels_1' ORDER BY 1;
+DROP TABLE labels, labels_1, labels_2;
+DROP FUNCTION fold_case;

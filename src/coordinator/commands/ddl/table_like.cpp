@@ -1,6 +1,5 @@
 #include "coordinator/commands/ddl/table_like.h"
 
-#include <absl/strings/str_join.h>
 #include "catalog/column_order.h"
 #include "catalog/entry_types.h"
 #include "catalog/partition_tables.h"
@@ -9,6 +8,7 @@
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "sql/binder/collation.h"
+#include "sql/binder/index_names.h"
 #include "sql/binder/type_binder.h"
 #include "sql/parser/parser.h"
 #include "types/defined_types.h"
@@ -216,22 +216,17 @@ Task<> copy_like_details(SessionContext& session, const LikeSource& source,
   };
   for (const TypeId type : list_used_types(*source.table)) add_named_type_reference(type, table);
   for (IndexDescriptor index : source.table->indexes) {
+    const std::string column_names = join_index_column_names(*source.table, index);
     map_columns(index.predicate);
-    std::vector<std::string> key_names;
     for (IndexKey& key : index.keys) {
-      key_names.push_back(key.column ? columns[*key.column].name : "expr");
       if (key.column) key.column = map_column(*key.column);
       map_columns(key.expression);
     }
-    for (uint32_t& column : index.included_columns) {
-      key_names.push_back(columns[column].name);
-      column = map_column(column);
-    }
+    for (uint32_t& column : index.included_columns) column = map_column(column);
     std::vector<std::string> used_names{table.name, table.primary_key_name};
     for (const IndexDescriptor& other : table.indexes) used_names.push_back(other.name);
     index.name = co_await session.catalog.choose_relation_name(
-        table.schema, table.name, absl::StrJoin(key_names, "_"), get_name_suffix(index),
-        std::move(used_names));
+        table.schema, table.name, column_names, get_name_suffix(index), std::move(used_names));
     index.oid = co_await copy_comments(session, source, index.oid, table);
     index.state = IndexState::kValid;
     table.indexes.push_back(std::move(index));

@@ -13,6 +13,7 @@
 #include "coordinator/schema/locks/definition_locks.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/index_definition.h"
+#include "sql/binder/index_names.h"
 
 namespace tessera {
 namespace {

@@ -22,6 +22,7 @@
 #include "coordinator/schema/catalog/definition_log.h"
 #include "coordinator/schema/locks/definition_locks.h"
 #include "coordinator/state/session_computation.h"
+#include "sql/binder/index_names.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/parser/parser.h"
 
@@ -60,8 +61,10 @@ void check_attached_table(const RelationDescriptor& parent, const RelationDescri
   reject_if(table.has_row_security || !table.policies.empty(), "row-level security");
   reject_if(!table.disabled_foreign_key_oids.empty(), "disabled foreign keys");
   reject_if(table.replica_identity == ReplicaIdentity::kIndex, "REPLICA IDENTITY USING INDEX");
-  for (const ColumnDescriptor& column : table.columns)
+  for (const ColumnDescriptor& column : table.columns) {
     reject_if(column.identity != ColumnIdentity::kNone, "an identity column");
+    reject_if(!column.is_dropped && !column.acl.empty(), "a column privilege");
+  }
   for (const IndexDescriptor& index : table.indexes)
     reject_if(index.state != IndexState::kValid, "an invalid index");
 }

@@ -9,6 +9,7 @@
 #include "coordinator/introspection/system_catalogs/catalog_snapshot.h"
 #include "coordinator/schema/catalog/column_numbering.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/index_names.h"
 
 namespace tessera {
 namespace {

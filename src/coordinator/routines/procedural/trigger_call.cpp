@@ -1,5 +1,7 @@
 #include "coordinator/routines/procedural/trigger_call.h"
 
+#include <ranges>
+
 #include "catalog/column_order.h"
 #include "catalog/entry_types.h"
 #include "catalog/triggers.h"
@@ -40,9 +42,33 @@ StoredTrigger::StoredTrigger(SessionContext& session, const RelationDescriptor& 
       trigger_(trigger),
       function_(std::move(function)),
       routine_(std::move(routine)),
-      is_row_local_(is_row_local) {
+      is_row_local_(is_row_local),
+      layout_(create_layout(relation)) {}
+
+StoredTrigger::RowLayout StoredTrigger::create_layout(const RelationDescriptor& table) {
   const RecordTypeScope scope(&record_types_);
-  row_type_ = intern_row_type(relation);
+  RowLayout layout{intern_row_type(table), list_ordered_columns(table)};
+  std::erase_if(layout.columns, [&](uint32_t index) { return table.columns[index].is_dropped; });
+  return layout;
+}
+
+const StoredTrigger::RowLayout& StoredTrigger::select_layout(TriggerType event,
+                                                             std::span<const Value> row) {
+  if (!relation_.partitioning || row.empty()) return layout_;
+  const Partition& leaf = find_trigger_partition(relation_, event, row);
+  const Partition& named = relation_.partitioning.get_partition(relation_.oid);
+  if (leaf.oid == named.oid || (leaf.oid != trigger_.partition_oid &&
+                                leaf.properties.column_order == named.properties.column_order))
+    return layout_;
+  if (const auto cached = partition_layouts_.find(leaf.oid); cached != partition_layouts_.end())
+    return cached->second;
+  RelationDescriptor partition;
+  partition.oid = leaf.oid;
+  partition.schema = leaf.properties.schema;
+  partition.name = leaf.properties.name;
+  partition.columns = relation_.columns;
+  partition.partitioning = relation_.partitioning;
+  return partition_layouts_[leaf.oid] = create_layout(partition);
 }
 
 bool StoredTrigger::can_change_column(const std::string& name) const {
@@ -54,7 +80,8 @@ Task<bool> StoredTrigger::call_function(TriggerType event, std::span<Value> row)
   if (trigger_.matches_type(kBeforeTrigger, event) &&
       has_queued_modification(session_, relation_, event))
     co_return true;
-  const procedural::TypedValue result = co_await run_function(event, row);
+  const RowLayout& layout = select_layout(event, row);
+  const procedural::TypedValue result = co_await run_function(event, row, layout);
   if (result.value.is_null()) co_return false;
   if (!is_record_type(result.type.id)) {
     throw SqlError(SqlState::kDatatypeMismatch,
@@ -62,12 +89,13 @@ Task<bool> StoredTrigger::call_function(TriggerType event, std::span<Value> row)
   }
   if (!row.empty() && event != kDeleteEvent &&
       (trigger_.type & (kBeforeTrigger | kInsteadTrigger)) != 0)
-    store_record(result, row.subspan(relation_.columns.size()));
+    store_record(result, row.subspan(relation_.columns.size()), layout);
   co_return true;
 }
 
 Task<procedural::TypedValue> StoredTrigger::run_function(TriggerType event,
-                                                         std::span<const Value> row) {
+                                                         std::span<const Value> row,
+                                                         const RowLayout& layout) {
   const RoutineDefinition& definition = function_->get_routine();
   RoutineEnvironment environment(session_, *function_);
   if (RoutineEnvironment::is_required(definition)) co_await environment.enter_routine();
@@ -91,22 +119,23 @@ Task<procedural::TypedValue> StoredTrigger::run_function(TriggerType event,
   for (procedural::VariableIndex index = 0;
        const procedural::Variable& variable : routine_->syntax.variables) {
     if (variable.origin == procedural::Variable::Origin::kTrigger)
-      interpreter.get_variables().set_value(index, get_variable(variable.name, event, row));
+      interpreter.get_variables().set_value(index, get_variable(variable.name, event, row, layout));
     ++index;
   }
   co_return co_await interpreter.run_call();
 }
 
 procedural::TypedValue StoredTrigger::get_variable(std::string_view name, TriggerType event,
-                                                   std::span<const Value> row) const {
+                                                   std::span<const Value> row,
+                                                   const RowLayout& layout) const {
   using enum TypeId;
   if (name == "old")
-    return {row.empty() || event == kInsertEvent ? Value() : make_record(row), row_type_};
+    return {row.empty() || event == kInsertEvent ? Value() : make_record(row, layout), layout.type};
   if (name == "new")
     return {row.empty() || event == kDeleteEvent
                 ? Value()
-                : make_record(row.subspan(relation_.columns.size())),
-            row_type_};
+                : make_record(row.subspan(relation_.columns.size()), layout),
+            layout.type};
   if (name == "tg_name") return {Value::from_string(trigger_.name), kName};
   if (relation_.partitioning && !row.empty() &&
       (name == "tg_relid" || name == "tg_table_schema" || name == "tg_table_name" ||
@@ -130,35 +159,30 @@ procedural::TypedValue StoredTrigger::get_variable(std::string_view name, Trigge
   return {arguments.empty() ? Value() : make_array(arguments, 0), get_array_type(kText)};
 }
 
-Value StoredTrigger::make_record(std::span<const Value> columns) const {
-  if (get_record_fields(row_type_).size() == relation_.columns.size() &&
-      !has_column_order(relation_))
-    return make_array(columns.first(relation_.columns.size()));
+Value StoredTrigger::make_record(std::span<const Value> columns, const RowLayout& layout) {
+  if (std::ranges::equal(layout.columns, std::views::iota(size_t{0}, layout.columns.size())))
+    return make_array(columns.first(layout.columns.size()));
   Row fields;
-  for (const uint32_t index : list_ordered_columns(relation_)) {
-    if (!relation_.columns[index].is_dropped) fields.push_back(columns[index]);
-  }
+  for (const uint32_t index : layout.columns) fields.push_back(columns[index]);
   return make_array(fields);
 }
 
-void StoredTrigger::store_record(const procedural::TypedValue& record,
-                                 std::span<Value> columns) const {
+void StoredTrigger::store_record(const procedural::TypedValue& record, std::span<Value> columns,
+                                 const RowLayout& layout) {
   const auto has_same_type = [](const RecordField& field, const RecordField& column) {
     return get_type_oid(field.type.get_declared_type()) ==
                get_type_oid(column.type.get_declared_type()) &&
            (column.type.typmod == kNoTypmod || field.type.typmod == column.type.typmod);
   };
-  if (record.type.id != row_type_ &&
-      !std::ranges::equal(get_record_fields(record.type.id), get_record_fields(row_type_),
+  if (record.type.id != layout.type &&
+      !std::ranges::equal(get_record_fields(record.type.id), get_record_fields(layout.type),
                           has_same_type)) {
     throw SqlError(SqlState::kDatatypeMismatch,
                    "returned row structure does not match the structure of the triggering table");
   }
   Row fields = ArrayView(record.value).list_elements();
   auto field = fields.begin();
-  for (const uint32_t index : list_ordered_columns(relation_)) {
-    if (!relation_.columns[index].is_dropped) columns[index] = std::move(*field++);
-  }
+  for (const uint32_t index : layout.columns) columns[index] = std::move(*field++);
 }
 
 Task<std::shared_ptr<TriggerFunction>> load_stored_trigger(SessionContext& session,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "coordinator/events/triggers/transition_tables.h"
 #include "coordinator/routines/procedural/compiled_routine.h"
 #include "coordinator/routines/procedural/session_evaluator.h"
@@ -22,13 +24,26 @@ class StoredTrigger final : public TriggerFunction {
   }
 
  private:
-  Task<procedural::TypedValue> run_function(TriggerType event, std::span<const Value> row);
+  // The type of NEW and OLD.
+  struct RowLayout {
+    TypeId type = TypeId::kNone;
+    // The index of the relation's column for each field.
+    std::vector<uint32_t> columns;
+  };
+
+  RowLayout create_layout(const RelationDescriptor& table);
+  // Returns that of the partition of `row`, if it declares the trigger or has another column order.
+  const RowLayout& select_layout(TriggerType event, std::span<const Value> row);
+  Task<procedural::TypedValue> run_function(TriggerType event, std::span<const Value> row,
+                                            const RowLayout& layout);
   // Returns NEW, OLD or a variable whose name starts with TG_.
   [[nodiscard]] procedural::TypedValue get_variable(std::string_view name, TriggerType event,
-                                                    std::span<const Value> row) const;
+                                                    std::span<const Value> row,
+                                                    const RowLayout& layout) const;
   // Both take the columns of the relation, including the dropped ones.
-  [[nodiscard]] Value make_record(std::span<const Value> columns) const;
-  void store_record(const procedural::TypedValue& record, std::span<Value> columns) const;
+  static Value make_record(std::span<const Value> columns, const RowLayout& layout);
+  static void store_record(const procedural::TypedValue& record, std::span<Value> columns,
+                           const RowLayout& layout);
 
   SessionContext& session_;
   const RelationDescriptor& relation_;
@@ -37,7 +52,9 @@ class StoredTrigger final : public TriggerFunction {
   const std::shared_ptr<procedural::CompiledRoutine> routine_;
   const bool is_row_local_;
   RecordTypeReferences record_types_;
-  TypeId row_type_ = TypeId::kNone;
+  const RowLayout layout_;
+  // By the OID of the partition.
+  std::map<uint32_t, RowLayout> partition_layouts_;
   std::unique_ptr<TransitionTables> transition_tables_;
 };
 
