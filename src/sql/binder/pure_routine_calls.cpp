@@ -1,6 +1,8 @@
 #include "sql/binder/pure_routine_calls.h"
 
+#include "sql/binder/bound_form.h"
 #include "sql/binder/stored_calls.h"
+#include "sql/plan/plan_traversal.h"
 #include "sql/plan/routine_program.h"
 #include "sql/plan/stored_text.h"
 
@@ -15,15 +17,39 @@ std::optional<RelationDescriptor> find_linked_copy(const RelationDescriptor& tab
   return copy.get_routine().links ? std::optional(std::move(copy)) : std::nullopt;
 }
 
+void record_callee_uses(const BindingContext& context, const RelationDescriptor& linked) {
+  const RoutineDefinition& definition = linked.get_routine();
+  if (definition.is_security_definer) return;
+  for (const std::string& bytes : definition.links.value().encoded_callees) {
+    const RelationDescriptor callee = decode_relation_descriptor(bytes);
+    if (callee.kind == RelationKind::kRoutine) record_function_use(context, callee.oid);
+  }
+}
+
+// Whether an index of `table` calls the function `oid` with the parameter types of `call`.
+bool has_indexed_call(BindingContext context, const RelationDescriptor& table, uint32_t oid,
+                      const Expression& call) {
+  context.relation_uses = nullptr;
+  const auto has_call = [&](ExpressionSite::Kind kind, const std::string& text) {
+    bool is_found = false;
+    if (!mentions_object(text, oid)) return false;
+    visit_expression(
+        *load_table_expression(context, table, {kind, text}), [&](const Expression& node) {
+          is_found |=
+              is_routine_call(node) && are_expressions_equal(*node.children[0], *call.children[0]);
+        });
+    return is_found;
+  };
+  return std::ranges::any_of(table.indexes, [&](const IndexDescriptor& index) {
+    return has_call(ExpressionSite::Kind::kIndexPredicate, index.predicate) ||
+           std::ranges::any_of(index.keys, [&](const IndexKey& key) {
+             return has_call(ExpressionSite::Kind::kIndexKey, key.expression);
+           });
+  });
+}
+
 ExpressionPtr build_linked_call(const BindingContext& context, const BoundRoutineCall& call,
                                 const RelationDescriptor& linked, bool is_in_index) {
-  const RoutineDefinition& definition = linked.get_routine();
-  if (!definition.is_security_definer) {
-    for (const std::string& bytes : definition.links.value().encoded_callees) {
-      const RelationDescriptor callee = decode_relation_descriptor(bytes);
-      if (callee.kind == RelationKind::kRoutine) record_function_use(context, callee.oid);
-    }
-  }
   return make_routine_call({linked, call.function->parameter_types, call.function->value_type,
                             context.default_collation, /*has_fixed_context=*/is_in_index},
                            call.inputs);
@@ -46,6 +72,7 @@ ExpressionPtr bind_pure_call(const StatementState& state, const BoundRoutineCall
   }
   const bool is_in_index = clause.starts_with("index ");
   if (is_in_index && links->depends_on_context) throw make_index_context_error(function);
+  record_callee_uses(state.context, linked);
   return build_linked_call(state.context, call, linked, is_in_index);
 }
 
@@ -64,8 +91,12 @@ ExpressionPtr try_bind_indexed_call(const StatementState& state, const BoundRout
     if (!linked) continue;
     const RoutineLinks& links = linked->get_routine().links.value();
     // Without these two, the index has the inlined body.
-    if (links.rejection.empty() && !links.depends_on_context)
-      return build_linked_call(state.context, call, *linked, /*is_in_index=*/true);
+    if (!links.rejection.empty() || links.depends_on_context) continue;
+    // With other types, a polymorphic function can depend on the settings that this call ignores.
+    ExpressionPtr result = build_linked_call(state.context, call, *linked, /*is_in_index=*/true);
+    if (!has_indexed_call(state.context, *table, oid, *result)) continue;
+    record_callee_uses(state.context, *linked);
+    return result;
   }
   return nullptr;
 }

@@ -248,6 +248,16 @@ CREATE FUNCTION recurse(depth int) RETURNS int LANGUAGE plpgsql IMMUTABLE
     AS 'BEGIN RETURN recurse(depth + 1); END';
 CREATE INDEX ON parcels (recurse(id));
 
+-- An index on a polymorphic function does not affect its calls with other types.
+CREATE FUNCTION print_value(value anyelement) RETURNS text LANGUAGE plpgsql IMMUTABLE
+    AS 'BEGIN LOOP RETURN value::text; END LOOP; END';
+CREATE TABLE visits (id int PRIMARY KEY, arrival timestamptz);
+CREATE INDEX ON visits (print_value(id));
+INSERT INTO visits VALUES (1, '2020-01-01 00:00+00');
+SET timezone = 'Asia/Tokyo';
+SELECT print_value(arrival) FROM visits WHERE print_value(id) = '1';
+RESET timezone;
+
 DROP FUNCTION is_luhn;
 DROP SCHEMA pure CASCADE;
 DROP ROLE pure_clerk;
