@@ -356,7 +356,11 @@ TEST(Failover, RetriesTheCallsOfAStatementTogether) {
   SqlClient& client = open_client(cluster);
   const std::string query = "SELECT count(*) FROM accounts";
   ASSERT_EQ(cluster.run_query(client, query), "64");
-  cluster.intercept_request<proto::ExecuteRequest>([&] {
+  // The coordinators also read the catalog in the background.
+  cluster.tap.add_listener([&, has_reset = false](const TappedFrame& frame) mutable {
+    const auto request = frame.parse_request<proto::ExecuteRequest>();
+    if (!request || request->relation_id() < kFirstUserRelationId || std::exchange(has_reset, true))
+      return;
     cluster.simulator.schedule_event(
         0ms, [&] { cluster.simulator.reset_connections(cluster.coordinators[0].process); });
   });

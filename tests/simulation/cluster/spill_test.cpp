@@ -109,6 +109,9 @@ TEST_F(Spills, WriterFollowsACommitBeforeItsMerge) {
   for (int count = 0; count < 3; ++count) ASSERT_EQ(run_owner(kUpdateAll), "");
   EXPECT_EQ(run_owner("INSERT INTO accounts SELECT id FROM generate_series(64, 999) id"), "");
   EXPECT_EQ(run_owner("INSERT INTO accounts VALUES (999)"), "error 23505");
+  // Unlike those insertions, deletions need a merge.
+  EXPECT_EQ(run_owner("DELETE FROM accounts WHERE id >= 64"), "");
+  EXPECT_EQ(run_owner("INSERT INTO accounts VALUES (999)"), "");
   cluster_.simulator.run_for(1s);
   EXPECT_EQ(run_other(kSumQuery), "192");
 }
