@@ -249,8 +249,12 @@ ExpressionPtr ExpressionBinder::bind_builtin_function(const ast::Expression& cal
   reject_aggregate_clauses(call);
   const TypeId described_type =
       call.text == "pg_typeof" ? arguments[0]->type.get_declared_type() : TypeId::kNone;
-  // Workers, which evaluate stored expressions and ON CONFLICT, cannot look up the name of a type.
-  const bool can_resolve_type = rules_.allows_subqueries && state_.conflict_clause == nullptr;
+  // Workers, which evaluate stored expressions, pure routines and ON CONFLICT, cannot look up the
+  // name of a type.
+  const bool can_resolve_type = described_type != TypeId::kNone && rules_.allows_subqueries &&
+                                state_.conflict_clause == nullptr &&
+                                std::ranges::count(state_.context.session_functions, "to_regtype",
+                                                   &SessionFunction::name) > 0;
   if (const uint32_t oid = can_resolve_type ? find_row_type_oid(state_, described_type) : 0) {
     const ExpressionPtr constant = make_constant(Value::from_integer(oid), TypeId::kOid);
     return builder_.coerce(

@@ -183,7 +183,8 @@ ExpressionPtr ExpressionBinder::try_bind_user_function(const ast::Expression& ca
                              : nullptr;
   // A writer computes the key of the old entry again, so it would leave that entry behind.
   if (result && rules_.name.starts_with("index ") &&
-      function.volatility == Volatility::kImmutable && depends_on_time_settings(*result))
+      function.volatility == Volatility::kImmutable &&
+      (depends_on_time_settings(*result) || depends_on_search_settings(*result)))
     throw make_index_context_error(function);
   if (!result && state_.row_table != nullptr && rules_.name != "transform expression" &&
       (rules_.name == "check constraint" || function.volatility == Volatility::kImmutable)) {

@@ -104,9 +104,11 @@ ExpressionPtr try_bind_indexed_call(const StatementState& state, const BoundRout
 SqlError make_index_context_error(const UserFunction& function) {
   return SqlError(SqlState::kFeatureNotSupported,
                   "function {} is not supported in an index, because it can depend on TimeZone, "
-                  "DateStyle or IntervalStyle, or on a volatile function",
+                  "DateStyle, IntervalStyle, a text search setting or a volatile function",
                   function.name)
-      .with_hint("Convert dates and times with AT TIME ZONE, to_char and to_date.");
+      .with_hint(
+          "Convert dates and times with AT TIME ZONE, to_char and to_date. Pass the configuration "
+          "to text search functions.");
 }
 
 }  // namespace tessera

@@ -133,6 +133,8 @@ struct ScalarFunction : FunctionSignature {
   bool can_be_long = false;
   // Input functions produce the result, so the binder tests the constraints of its type.
   bool parses_result = false;
+  // The result depends on FormatContext::search_settings.
+  bool reads_search_settings = false;
   // Set if this operator tests compare_values(left, right), which is also the order of the key
   // encoding. The two argument types are then the same, or both are integer types.
   std::optional<ComparisonKind> comparison;

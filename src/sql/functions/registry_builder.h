@@ -94,7 +94,15 @@ struct RegistryBuilder {
         Volatility::kStable;
   }
 
-  // The same for a function that is also called with NULL arguments.
+  // A stable function that reads FormatContext::search_settings.
+  template <typename Callable>
+  void add_search_function(std::string_view name, std::vector<TypeId> argument_types,
+                           TypeId result_type, Callable callable) {
+    add_stable_function(name, std::move(argument_types), result_type, callable);
+    functions.back().reads_search_settings = true;
+  }
+
+  // Like add_function, for a function that is also called with NULL arguments.
   template <typename Callable>
   ScalarFunction& add_lenient_function(std::string_view name, std::vector<TypeId> argument_types,
                                        TypeId result_type, Callable callable) {

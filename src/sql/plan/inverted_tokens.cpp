@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/functions/search/trigrams.h"
+#include "sql/plan/index_key_scope.h"
 #include "types/array.h"
 #include "types/byte_order.h"
 #include "types/key_codec.h"
@@ -108,6 +109,7 @@ void TokenEncoder::append_tokens(OperatorClass operator_class, const Value& valu
 void list_row_tokens(const BoundIndex& index, std::span<const Value> row,
                      EvaluationContext& context, std::vector<std::string>& tokens) {
   tokens.clear();
+  const IndexKeyScope scope(context.functions);
   if (!evaluate_condition(index.predicate, row, context)) return;
   for (size_t position = 0; position < index.keys.size(); ++position) {
     const Expression& key = *index.keys[position];

@@ -81,6 +81,13 @@ bool reads_time_settings(const ExpressionPtr& root) {
   return depends_on_time_settings(*rewrite_expression(root, replace_clock));
 }
 
+bool depends_on_search_settings(const Expression& node) {
+  return (node.kind == ExpressionKind::kCall && node.function->reads_search_settings) ||
+         std::ranges::any_of(node.children, [](const ExpressionPtr& child) {
+           return depends_on_search_settings(*child);
+         });
+}
+
 bool is_session_call(const Expression& node, std::string_view name) {
   return node.kind == ExpressionKind::kSessionCall && node.session_function->name == name;
 }

@@ -21,6 +21,8 @@ bool can_change_settings(const Expression& node);
 bool depends_on_time_settings(const Expression& node);
 // The same without the current time.
 bool reads_time_settings(const ExpressionPtr& root);
+// Whether it can depend on default_text_search_config or on a threshold of pg_trgm.
+bool depends_on_search_settings(const Expression& node);
 
 // The kinds of state that some session calls can read and change. Except for nextval, it does not
 // distinguish between sequences or between settings, because the body of a function can use any of

@@ -9,6 +9,7 @@
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/session_accesses.h"
 #include "sql/procedural/parser.h"
+#include "sql/routines/pure_aliases.h"
 #include "sql/routines/pure_interpreter.h"
 
 namespace tessera {
@@ -145,7 +146,7 @@ class PurityAnalyzer {
     PureInterpreter interpreter(program_, routine, {&definition, parameter_types, result_type},
                                 frame.get_evaluator());
     run_synchronously(interpreter.initialize_variables({}));
-    const Call call{interpreter, frame.get_evaluator(), result_type, has_guessed_types};
+    const Call call{routine, interpreter, frame.get_evaluator(), result_type, has_guessed_types};
     const auto analyze = [&](const SqlUse& use) {
       try {
         analyze_sql(call, use);
@@ -164,6 +165,7 @@ class PurityAnalyzer {
 
  private:
   struct Call {
+    const PureRoutine& routine;
     PureInterpreter& interpreter;
     ScalarEvaluator& evaluator;
     DataType result_type;
@@ -200,10 +202,15 @@ class PurityAnalyzer {
   }
 
   void analyze_expression(const Call& call, const Expression& root) {
-    depends_on_context |= depends_on_time_settings(root);
+    depends_on_context |= depends_on_time_settings(root) || depends_on_search_settings(root);
     visit_expression(root, [&](const Expression& node) {
       depends_on_context |=
           node.function != nullptr && node.function->volatility == Volatility::kVolatile;
+      if (is_session_call(node, kAliasResolverName)) {
+        const Expression& alias = *node.children[0];
+        resolve_pure_alias(program_.create_binding_context(call.routine), node.type.id,
+                           alias.kind == ExpressionKind::kConstant ? alias.value : Value());
+      }
       if (const auto& callee = node.user_function) {
         analyze_call(callee->routine->oid, callee->parameter_types, callee->value_type,
                      call.has_guessed_types);

@@ -6,6 +6,7 @@
 #include "sql/binder/routine_body.h"
 #include "sql/executor/computation_step.h"
 #include "sql/planner/planner.h"
+#include "sql/routines/pure_aliases.h"
 #include "sql/routines/pure_interpreter.h"
 
 namespace tessera::procedural {
@@ -61,12 +62,11 @@ class PureProgram::Evaluator final : public ScalarEvaluator {
       co_return co_await evaluate_session_expression(expression, {}, context_);
     co_return tessera::evaluate_expression(expression, {}, context_);
   }
-
- private:
   [[nodiscard]] BindingContext create_binding_context() const override {
     return program_.create_binding_context(*routine_);
   }
 
+ private:
   PureProgram& program_;
   const PureRoutine* routine_ = nullptr;
 };
@@ -138,6 +138,7 @@ Task<Value> PureProgram::run_routine(uint32_t oid, std::span<const DataType> par
 
 BindingContext PureProgram::create_binding_context(const PureRoutine& routine) const {
   return {.tables = entries_,
+          .session_functions = get_alias_resolvers(),
           .format_context = context_,
           .search_path = routine.entry->get_routine().links.value().search_path,
           .default_collation = default_collation_};
@@ -174,10 +175,17 @@ std::unique_ptr<StatementExecution> PureProgram::start_query(
   return execution;
 }
 
+Task<Value> PureProgram::call_builtin_function(const SessionFunction& function,
+                                               std::span<const Value> arguments) {
+  if (function.name != kAliasResolverName) throw make_impurity_error("function " + function.name);
+  co_return resolve_pure_alias(evaluators_[depth_ - 1]->create_binding_context(),
+                               function.result_type, arguments[0]);
+}
+
 Task<Value> PureProgram::call_function(const SessionFunction& function,
                                        std::span<const Value> arguments) {
   const UserFunction* call = find_user_function(function);
-  if (call == nullptr) throw make_impurity_error("function " + function.name);
+  if (call == nullptr) return call_builtin_function(function, arguments);
   // Without effects, the rows beyond the limit are only unused.
   if (call->has_row_limit) arguments = arguments.first(arguments.size() - 2);
   return run_routine(call->routine->oid, call->parameter_types, call->value_type, arguments);

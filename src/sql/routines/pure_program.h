@@ -79,6 +79,8 @@ class PureProgram final : SessionServices, ShardDispatcher {
   class Evaluator;
 
   Evaluator& push_evaluator(const PureRoutine& routine);
+  Task<Value> call_builtin_function(const SessionFunction& function,
+                                    std::span<const Value> arguments);
 
   Task<Value> call_function(const SessionFunction& function,
                             std::span<const Value> arguments) override;

@@ -133,6 +133,8 @@ def test_replacement_waits_for_new_user_of_callee(database, connection):
     "PERFORM current_setting('role')", "PERFORM current_user", "PERFORM nextval('ids')",
     "PERFORM read_seats()", "DECLARE copy seats%ROWTYPE; BEGIN END",
     "DECLARE rows CURSOR FOR SELECT 1; BEGIN OPEN rows; END", "PERFORM now()::date",
+    "PERFORM 'seats'::regclass::oid", "PERFORM value::regrole", "PERFORM 'seats'::regtype",
+    "PERFORM to_tsvector('seats')", "PERFORM 'seat' % 'seats'::text",
     "DECLARE day date := to_timestamp(value); BEGIN END",
     "DECLARE item record; BEGIN SELECT 1 AS id INTO item;"
     " PERFORM FROM seats WHERE id = item.id; END",
@@ -143,6 +145,31 @@ def test_index_refuses_function_that_needs_a_session(connection, statement):
         CREATE FUNCTION inspect(value int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
             IF value < 0 THEN {statement}; END IF; RETURN value; END $$""")
     assert get_sqlstate(connection, "CREATE INDEX ON seats (inspect(mask))") == "0A000"
+
+
+def test_index_refuses_inlined_function_that_reads_search_settings(connection):
+    """A session with another default_text_search_config would not find the old entry of a row."""
+    function = """CREATE OR REPLACE FUNCTION split_words(value text) RETURNS tsvector
+        LANGUAGE sql IMMUTABLE AS $$ SELECT to_tsvector({}) $$"""
+    index = "CREATE INDEX ON seats USING gin (split_words(mask::text))"
+    connection.execute(function.format("value"))
+    assert get_sqlstate(connection, index) == "0A000"
+    connection.execute(function.format("'english', value"))
+    connection.execute(index)
+    assert get_sqlstate(connection, function.format("value")) == "0A000"
+
+
+def test_index_keys_ignore_extra_float_digits(connection):
+    connection.execute("""
+        CREATE TABLE weights (id int PRIMARY KEY, weight float8);
+        CREATE UNIQUE INDEX ON weights ((weight::text));
+        CREATE INDEX ON weights USING gin ((ARRAY[weight::text]));
+        INSERT INTO weights VALUES (1, 0.1::float8 + 0.2)""")
+    connection.execute("SET extra_float_digits = 0")
+    connection.execute("UPDATE weights SET weight = weight * 2")
+    connection.execute("RESET extra_float_digits")
+    connection.execute("INSERT INTO weights VALUES (2, 0.1::float8 + 0.2)")
+    connection.execute("SELECT tessera_check_indexes('weights')")
 
 
 def test_raised_error_has_its_fields_but_no_sqlstate_of_a_node(connection):

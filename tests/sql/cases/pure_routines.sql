@@ -258,6 +258,23 @@ SET timezone = 'Asia/Tokyo';
 SELECT print_value(arrival) FROM visits WHERE print_value(id) = '1';
 RESET timezone;
 
+-- Values of regtype.
+CREATE TYPE visit_kind AS ENUM ('guest');
+CREATE FUNCTION describe_type(value anyelement) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+    big_type regtype := 'int8';
+BEGIN
+    IF pg_typeof(value) = 'int4'::regtype THEN RETURN 'small ' || 'int4'::regtype; END IF;
+    IF pg_typeof(value) = ANY ('{float8,numeric}'::regtype[]) THEN RETURN 'fraction'; END IF;
+    RETURN pg_typeof(value) || ' ' || big_type;
+END $$;
+CREATE TABLE typed_values (id int PRIMARY KEY, kind visit_kind,
+    id_type text GENERATED ALWAYS AS (describe_type(id)) STORED,
+    half_type text GENERATED ALWAYS AS (describe_type(id / 2.0)) STORED,
+    kind_type text GENERATED ALWAYS AS (describe_type(kind)) STORED,
+    list_type text GENERATED ALWAYS AS (describe_type(ARRAY[kind])) STORED);
+INSERT INTO typed_values VALUES (1, 'guest') RETURNING *;
+
 DROP FUNCTION is_luhn;
 DROP SCHEMA pure CASCADE;
 DROP ROLE pure_clerk;

@@ -5,6 +5,7 @@
 #include "catalog/table_indexes.h"
 #include "sql/executor/dml/constraints.h"
 #include "sql/executor/index/exclusion_entries.h"
+#include "sql/plan/index_key_scope.h"
 #include "types/distribution.h"
 #include "types/key_codec.h"
 #include "types/row_codec.h"
@@ -50,6 +51,7 @@ void append_index_value(const Value& value, const IndexKey& key, std::string& ou
 void IndexEntry::assign_row(const BoundIndex& index, std::span<const Value> row,
                             std::string_view row_key, EvaluationContext& context) {
   key_.clear();
+  const IndexKeyScope scope(context.functions);
   if (!index.covers_row(row_key) || !evaluate_condition(index.predicate, row, context)) return;
   values_.resize(index.keys.size());
   evaluate_expressions(index.keys, row, context, values_);

@@ -143,7 +143,7 @@ const Language& get_default_language(const FunctionContext& context) {
 template <auto kConvert>
 void add_configured_function(RegistryBuilder& builder, std::string_view name,
                              std::vector<TypeId> argument_types, TypeId result_type) {
-  builder.add_stable_function(name, argument_types, result_type,
+  builder.add_search_function(name, argument_types, result_type,
                               [](Values arguments, FunctionContext& context) {
                                 return kConvert(get_default_language(context), arguments, context);
                               });
@@ -216,15 +216,15 @@ void register_document_functions(RegistryBuilder& builder) {
   add_configured_function<convert_to_headline>(builder, "ts_headline", {kText, kTsQuery}, kText);
   add_configured_function<convert_to_headline>(builder, "ts_headline", {kText, kTsQuery, kText},
                                                kText);
-  builder.add_stable_function("@@", {kText, kTsQuery}, kBool, kFunction<match_text_value>);
-  builder.add_stable_function(
+  builder.add_search_function("@@", {kText, kTsQuery}, kBool, kFunction<match_text_value>);
+  builder.add_search_function(
       "@@", {kText, kText}, kBool,
       [](const Value& text, const Value& words, FunctionContext& context) {
         return match_text_value(
             text, convert_query<kParseWords>(get_default_language(context), {&words, 1}, context),
             context);
       });
-  builder.add_stable_function(
+  builder.add_search_function(
       "get_current_ts_config", {}, kRegconfig,
       [](FunctionContext& context) { return context.search_settings.configuration_oid; });
   builder.add_function("ts_lexize", {kRegdictionary, kText}, kTextArray,

@@ -127,7 +127,7 @@ struct SimilarityNames {
 
 template <auto kSimilarity, double SearchSettings::* kThreshold>
 void add_similarity_operators(RegistryBuilder& builder, const SimilarityNames& names) {
-  builder.add_stable_function(names.test_function, {kText, kText}, kBool,
+  builder.add_search_function(names.test_function, {kText, kText}, kBool,
                               [](const Value& left, const Value& right, FunctionContext& context) {
                                 return kSimilarity(left, right, context) >=
                                        context.search_settings.*kThreshold;
@@ -162,7 +162,7 @@ void add_word_similarity(RegistryBuilder& builder) {
 
 void register_trigram_functions(RegistryBuilder& builder) {
   builder.add_function("show_trgm", {kText}, kTextArray, kFunction<show_trigrams>);
-  builder.add_stable_function("show_limit", {}, kFloat4, [](FunctionContext& context) {
+  builder.add_search_function("show_limit", {}, kFloat4, [](FunctionContext& context) {
     return static_cast<float>(context.search_settings.similarity_threshold);
   });
   builder.add_function("similarity", {kText, kText}, kFloat4, kFunction<compute_similarity>);
