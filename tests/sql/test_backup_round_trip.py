@@ -13,7 +13,7 @@ import pytest
 from harness.backups import run_follower, suspend_backup, wait_for_standby
 from harness.programs import run_tessera
 from harness.psql_script import run_script
-from test_random_schema_changes import generate_statement
+from test_random_schema_changes import CHOICES, TEMPLATES, generate_statement
 from test_sql_cases import CASE_PATHS
 
 DROP_STATEMENT = re.compile(r"^DROP [^;]*;", re.MULTILINE)
@@ -24,7 +24,7 @@ def run_random_statements(cluster, generator, success_count):
     with cluster.open_connection(dbname="changing") as connection:
         while success_count > 0:
             with suppress(psycopg.DatabaseError):
-                connection.execute(generate_statement(generator), prepare=False)
+                connection.execute(generate_statement(generator, TEMPLATES, CHOICES), prepare=False)
                 success_count -= 1
 
 
