@@ -164,11 +164,7 @@ Task<> copy_attached_rows(SessionContext& session, const RelationDescriptor& tab
   const ColumnValues values = list_named_values(*partition);
   const auto plan = co_await plan_row_copy(session, table, *partition, values);
   const DescriptorPtr root = co_await lock_root_table(session, *partition);
-  const auto copy_rows = [&]() -> Task<> {
-    co_await session.transaction.run_plan(plan, {}, IsolationLevel::kReadCommitted);
-  };
-  co_await run_unpublished_writes(session.transaction, session.loop.catalog_plans, *root,
-                                  copy_rows);
+  co_await run_unpublished_writes(session.transaction, session.loop.catalog_plans, *root, plan);
   co_await session.deferred_events.verify_table_keys(partition);
   for (const ForeignKey& key : partition->foreign_keys) {
     if (!partition->is_inherited(key.partition_oid)) continue;

@@ -33,9 +33,10 @@ Task<> log_definition_change(SessionTransaction& transaction, const CatalogPlans
 }
 
 Task<> run_unpublished_writes(SessionTransaction& transaction, const CatalogPlans& plans,
-                              const RelationDescriptor& table, std::function<Task<>()> write_rows) {
+                              const RelationDescriptor& table,
+                              std::shared_ptr<const StatementPlan> write_plan) {
   co_await insert_log_row(transaction, plans, table, /*is_dropped=*/false, /*hides_writes=*/true);
-  co_await write_rows();
+  co_await transaction.run_plan(std::move(write_plan), {}, IsolationLevel::kReadCommitted);
   co_await log_definition_change(transaction, plans, &table, &table);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <memory>
 
 #include "coordinator/schema/catalog/catalog_plans.h"
 #include "coordinator/state/session_transaction.h"
@@ -26,10 +26,11 @@ bool is_streamed_entry(const RelationDescriptor& entry);
 Task<> log_definition_change(SessionTransaction& transaction, const CatalogPlans& plans,
                              const RelationDescriptor* old_entry,
                              const RelationDescriptor* new_entry);
-// Runs `write_rows`, whose writes to `table` no change feed sends. `table` is not a partition, and
+// Runs `write_plan`, whose writes to `table` no change feed sends. `table` is not a partition, and
 // must keep its definition.
 Task<> run_unpublished_writes(SessionTransaction& transaction, const CatalogPlans& plans,
-                              const RelationDescriptor& table, std::function<Task<>()> write_rows);
+                              const RelationDescriptor& table,
+                              std::shared_ptr<const StatementPlan> write_plan);
 // Returns nothing for the change of another database than `database_oid`.
 std::optional<DefinitionChange> decode_definition_change(std::string_view stored_row,
                                                          uint32_t database_oid);
