@@ -9,6 +9,7 @@
 | [Random keys before a lost redistribution](bugs/random-keys-before-redistribution.md) | Two failed, the second with a chained manifest | |
 | [A second abandonment during a repair](bugs/second-abandonment-during-repair.md) | The missing rows are saved, not restored | Detecting a lost repair that did not rewrite its table |
 | [A lost update of primary keys](bugs/lost-key-update-hides-rows.md) before a lost redistribution | Omitted rows are saved, but others are repeated | A row identity that survives such an update |
+| [A dropped root after a lost `DETACH`](bugs/abandonment-loses-attached-rows.md) | None, because the repair is to be replaced | |
 | Stopped clocks and [the bootstrap superuser's sequences](bugs/stopped-clocks-keep-sequence-range.md), an outage of shard 0, or a snapshot whose coordinator and worker [both stop](bugs/stopped-clock-breaks-snapshot-order.md) | [Reads, writes](confirmation-rounds.md) and [other cached definitions](bugs/stopped-clocks-extend-definition-lease.md) are confirmed | |
 | [A clock's step just before a partition](bugs/clock-step-inverts-feed.md) inverts a feed | Limiting the rise failed | Following only the median clock at once |
 | [Restarts during a partition](bugs/restarts-in-partition-invert-feed.md) invert a feed | Continuing from the recovered clock failed | Storing the leading clock |
@@ -44,6 +45,9 @@ The repair after an abandonment had lost data in each of the eight independent r
 - The simulation's model has no triggers or functions.
 - Rounded floats in rows that a repair saves, and two coordinators that interrupt each other's repair, have a fix but no test.
 - Callers of `create_binding_context` bypass the authorization of `run_binding`. By reading, they only store, compare or print, or their statement authorizes them.
+  Unlike row security, column privileges have no guard in the planner. `column_privileges_of_commands.sql` tries the commands that run a query.
+- Seeds 2135, 2426 and 3461 of `test_random_events.py`, and 165 of `test_random_foreign_keys.py`, accept a statement that PostgreSQL refuses. None commits a violation.
+  In 2135 and 3461 a trigger deletes the duplicates, and in 165 a moved row references itself. In 2426, which has no reduced case, a trigger defers the constraint and `COMMIT` fails.
 - [flaky-tests](flaky-tests.md) lists the undetected mutations. Three tests of large inputs are skipped with sanitizers.
 - The largest measured data is 36 GB, so the sizing for 9 TB is a calculation.
 
@@ -106,8 +110,10 @@ The repair after an abandonment had lost data in each of the eight independent r
 
 ## Routines
 
-- Not started: operators, casts, `WHERE CURRENT OF`, most built-in trigger functions, and execution on workers. Functions and triggers have no simulation test.
-- 0A000: a function that is not inlined in a check, an index, `ON CONFLICT DO UPDATE` or `LIMIT`, and overloads such as `round(float8, int)`.
+- Not started: operators, casts, `WHERE CURRENT OF`, most built-in trigger functions, and execution on workers other than that of [pure routines](pure-routines.md). Functions and triggers have no simulation test.
+- 0A000: a function that is not inlined in `ON CONFLICT DO UPDATE`, `LIMIT` or the `WHERE` of `FOR UPDATE`, overloads such as `round(float8, int)`, and in a check or an index a body that
+  [uses a table, a sequence or the session](../docs/reference/procedures.md#checks-indexes-and-generated-columns).
+- 0A000: a custom text search configuration in an unquoted body or a view. Nothing can depend on a configuration, so `DROP` would break the definition, and `pg_dump` could not order them.
 - With development builds: an audit trigger takes 5 to 10 times PostgreSQL's time, with a round trip per row.
   Cascades beside an `AFTER` row trigger take 100 times if the children are not colocated. A filter on a set function reads the whole set.
 
@@ -165,7 +171,9 @@ The repair after an abandonment had lost data in each of the eight independent r
 
 - Not started: `CREATE COLLATION`, indexes in linguistic order, and Medusa in the client tests.
 - `ATTACH` and `DETACH` copy rows, and attaching refuses older snapshots of the parent. A table lock covers all partitions, a partition's own index serves no query on
-  the parent, and creating 980 partitions takes 19 s. Expression keys give 0A000. Partitions and `MERGE` have no simulation test, and were hardly timed beside PostgreSQL.
+  the parent, and creating 980 partitions takes 19 s. Partitions and `MERGE` have no simulation test, and were hardly timed beside PostgreSQL.
+- [0A000 for partitions](../docs/reference/partitions.md#not-supported): expression keys, `DETACH CONCURRENTLY`, policies, column privileges or a foreign key's reference on one partition,
+  and whole-row checks and indexes beside another column order. An inherited index has no catalog entry, so it cannot have a comment.
 - [28 of the 30 programs install](applications.md), but only 12 were run. Kill Bill needs event triggers, and Liberapay operators and casts.
 - Selective GIN searches on 2,048 shards take 7 to 40 times PostgreSQL's CPU time, and inserts 6 to 8 times. A point read under a policy costs
   up to half as much again. Materialized views and exclusion constraints were not timed.

@@ -720,3 +720,63 @@ def test_old_snapshot_names_the_partition_that_had_the_row(check_last_result):
         "SELECT tableoid::regclass::text FROM sales",
         expected=[("other_sales",)],
     )
+
+
+@known_bug
+def test_trigger_deletes_second_duplicate_of_deferrable_key(check_last_result):
+    check_last_result(
+        "ALTER TABLE items ADD code int UNIQUE DEFERRABLE; UPDATE items SET code = id",
+        "CREATE FUNCTION delete_previous_item() RETURNS trigger LANGUAGE plpgsql AS"
+        " 'BEGIN DELETE FROM items WHERE id = NEW.id - 1; RETURN NULL; END'",
+        'CREATE TRIGGER "Cleanup" AFTER INSERT ON items'
+        " FOR EACH ROW EXECUTE FUNCTION delete_previous_item()",
+        "INSERT INTO items VALUES (12, 1, 10), (11, 1, 10)",
+        expected="23505",
+    )
+
+
+@known_bug
+@pytest.mark.parametrize("target", ["INDEX january_pkey", "CONSTRAINT january_pkey ON january"])
+def test_comment_on_inherited_index(check_last_result, target):
+    check_last_result(
+        "CREATE TABLE sales (month int PRIMARY KEY) PARTITION BY LIST (month);"
+        " CREATE TABLE january PARTITION OF sales FOR VALUES IN (1)",
+        f"COMMENT ON {target} IS 'One month'",
+        expected=[],
+    )
+
+
+@known_bug
+def test_regtype_prints_row_type_of_catalog(check_last_result):
+    check_last_result(
+        "SELECT reltype::regtype::text FROM pg_class WHERE relname = 'pg_proc'",
+        expected=[("pg_proc",)],
+    )
+
+
+@known_bug
+@pytest.mark.parametrize("statement", [
+    "INSERT INTO items (id) VALUES (1) ON CONFLICT ON CONSTRAINT items_pkey"
+    " DO UPDATE SET quantity = 2",
+    "CREATE TEMP VIEW stock AS SELECT id, quantity FROM items; UPDATE stock SET quantity = 2",
+], ids=["constraint", "view"])
+def test_column_privileges_suffice_for_write(check_last_result, statement):
+    check_last_result(
+        "BEGIN; CREATE ROLE stock_clerk; ALTER TABLE items ADD cost int;"
+        " GRANT SELECT (id, quantity), INSERT (id), UPDATE (quantity) ON items TO stock_clerk;"
+        " SET ROLE stock_clerk",
+        statement,
+        expected=[],
+    )
+
+
+@pytest.mark.parametrize(("body", "expected"), [
+    ("AS $$ SELECT to_tsvector('plain_words', 'The') $$", []),
+    ("RETURN to_tsvector('plain_words', 'The')", "0A000"),
+], ids=["quoted", "unquoted"])
+def test_only_quoted_body_uses_custom_search_configuration(database, body, expected):
+    statements = [
+        "CREATE TEXT SEARCH CONFIGURATION plain_words (COPY = simple)",
+        f"CREATE FUNCTION get_words() RETURNS tsvector LANGUAGE sql {body}",
+    ]
+    check_equal(run_statements(database.open_connection, statements), expected)
