@@ -13,6 +13,7 @@
 #include "coordinator/session/portal_names.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/parser/ast_schema_change.h"
+#include "sql/parser/comments.h"
 #include "sql/parser/parser.h"
 #include "types/utf8.h"
 
@@ -27,6 +28,20 @@ constexpr size_t kMaxInlineTextSize = size_t{16} << 10;
 Task<RetainedMemory> run_compilation(SessionContext& session, size_t text_size,
                                      absl::FunctionRef<void()> work) {
   return run_session_computation(session, work, {.starts_on_pool = text_size > kMaxInlineTextSize});
+}
+
+void apply_overriding_comments(ParsedText& parsed) {
+  const std::string_view text = parsed.text;
+  for (ast::Statement& statement : parsed.statements) {
+    auto* update = std::get_if<ast::UpdateStatement>(&statement.node);
+    if (update == nullptr ||
+        !contains_comment(text.substr(statement.source_offset, statement.source_length),
+                          kOverridingComment)) {
+      continue;
+    }
+    for (ast::Assignment& assignment : update->assignments)
+      assignment.overrides_system_value = true;
+  }
 }
 
 // Returns the part of `statement` that the planner handles, or null.
@@ -148,11 +163,15 @@ void check_result_unchanged(const CompiledStatement& described, const CompiledSt
 Task<std::shared_ptr<const ParsedText>> StatementCompiler::parse_text(std::string_view text,
                                                                       VariableResolver resolver) {
   const auto parsed = std::make_shared<ParsedText>();
+  // Plans are cached by the current role, so no other role gets one that a superuser has compiled.
+  const bool allows_overriding_comments = session_.settings.get_values().is_replica_role &&
+                                          session_.settings.get_current_role().is_superuser;
   parsed->memory = co_await run_compilation(session_, text.size(), [&] {
     check_allocations(text.size());
     parsed->text = text;
     validate_utf8(parsed->text);
     parsed->statements = parse_statements(parsed->text, resolver);
+    if (allows_overriding_comments) apply_overriding_comments(*parsed);
   });
   co_return parsed;
 }

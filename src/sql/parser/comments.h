@@ -8,7 +8,8 @@ namespace tessera {
 // In CREATE INDEX, a spelling of the option that PostgreSQL ignores. pg_dump saves no security
 // labels of indexes.
 inline constexpr std::string_view kGlobalOptionComment = "/* tessera: global */";
-// In UPDATE, the equivalent of OVERRIDING SYSTEM VALUE, for which the grammar has no clause.
+// In UPDATE, the equivalent of OVERRIDING SYSTEM VALUE, for which the grammar has no clause. It
+// needs session_replication_role = replica, which only superusers can set.
 inline constexpr std::string_view kOverridingComment = "/* tessera: overriding system value */";
 
 // Whether `comment` is one of the SQL comments in `text`.

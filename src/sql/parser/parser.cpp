@@ -141,13 +141,9 @@ std::vector<ast::Statement> parse_statements(std::string_view text,
   std::vector<ast::Statement> statements =
       parse_ignoring_comments(text, PG_QUERY__TOKEN__NUL, resolver);
   for (ast::Statement& statement : statements) {
-    const std::string_view source = text.substr(statement.source_offset, statement.source_length);
     if (auto* creation = std::get_if<ast::CreateIndexStatement>(&statement.node)) {
-      creation->index.has_global_option |= contains_comment(source, kGlobalOptionComment);
-    } else if (auto* update = std::get_if<ast::UpdateStatement>(&statement.node);
-               update != nullptr && contains_comment(source, kOverridingComment)) {
-      for (ast::Assignment& assignment : update->assignments)
-        assignment.overrides_system_value = true;
+      creation->index.has_global_option |= contains_comment(
+          text.substr(statement.source_offset, statement.source_length), kGlobalOptionComment);
     }
   }
   return statements;

@@ -74,3 +74,8 @@ def test_unevaluated_domain_check_needs_execute(check_sql_case):
 def test_unread_domain_cast_needs_execute(check_sql_case):
     """SEC-4: PostgreSQL needs no EXECUTE for the domain cast in an unread column of a view."""
     check_sql_case()
+
+
+def test_overriding_comment_needs_replica_role(check_sql_case):
+    """SEC-4: the comment with which subscriptions update identity columns gives a role nothing."""
+    check_sql_case()
