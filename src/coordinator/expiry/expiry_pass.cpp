@@ -210,8 +210,7 @@ class ExpiryPass {
     }
     const size_t row_count = client_.rows.size();
     co_await run_query("COMMIT");
-    static auto& counter =
-        get_counter("tessera_expired_rows_total", "Rows that row expiry has deleted");
+    static auto& counter = get_counter("expired_rows_total", "Rows that row expiry has deleted");
     counter.Increment(static_cast<double>(row_count));
   }
 

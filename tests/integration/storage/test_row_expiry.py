@@ -81,6 +81,8 @@ def test_one_wrong_clock_deletes_no_row(start_cluster, tmp_path):
         INSERT INTO carts VALUES (1, now() - interval '26 hours'), (2, now() - interval '1 day')""")
     wait_for_row_count(connection, "carts WHERE id = 1", 0)
     check_equal(connection.execute("SELECT id FROM carts").fetchall(), [(2,)])
+    wait_until(lambda: "\ntessera_expired_rows_total 1\n" in cluster.fetch_metrics("coordinator-1"),
+               TIMEOUT_SECONDS)
 
 
 def test_label_and_reset_stop_expiry(database):
