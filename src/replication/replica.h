@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/ids.h"
 #include "metadata/cluster_client.h"
@@ -25,6 +26,8 @@ inline constexpr size_t kMaxEntryPayloadSize = size_t{128} << 20;
 
 // Numbers the moments of one event loop after which a quorum must answer a message. 0 needs none.
 using ConfirmationRound = uint64_t;
+// Equal for two primaries of one event loop only if the same answers confirm a round for both.
+using QuorumKey = std::vector<uint64_t>;
 
 // What a shard's state machine may do with its replica. Calls never reenter the state machine.
 class Replica {
@@ -50,6 +53,10 @@ class Replica {
   // Returns null if a quorum has confirmed `round`. Otherwise asks a quorum, or with `asks_all` all
   // followers, and returns a queue that one of the answers notifies. Requires a serving primary.
   virtual WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all) = 0;
+  // Requires a serving primary.
+  [[nodiscard]] virtual QuorumKey make_quorum_key() const = 0;
+  // Increases whenever the QuorumKey of any primary of this event loop may have changed.
+  [[nodiscard]] virtual uint64_t get_quorum_generation() const = 0;
   // True if a quorum has answered requests that were sent at most kMajorityLossTimeout ago. Unlike
   // the condition for stop_primary, this discounts no stall.
   [[nodiscard]] virtual bool has_recent_quorum() const = 0;

@@ -1,5 +1,6 @@
 #include "worker/participant_service.h"
 
+#include "common/metrics.h"
 #include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
 #include "transaction/participant/access/advisory_locks.h"
@@ -20,6 +21,56 @@ namespace {
 
 constexpr Duration kInDoubtPollInterval = 100ms;
 constexpr Duration kLoadUpdateInterval = 1s;
+
+// Proves that the primaries in `table` of a SnapshotRequest's shards have no successors.
+class SnapshotConfirmation {
+ public:
+  // Starts a confirmation round. Requires that `table` is current.
+  SnapshotConfirmation(PrimaryTable& table, const proto::SnapshotRequest& request)
+      : table_(table), request_(request) {
+    // A request with a timestamp only announces a snapshot, which the ceilings protect.
+    if (request.min_timestamp() != 0) return;
+    // An unrelated shard must not delay a request for fewer shards.
+    covers_table_ = static_cast<size_t>(request.shard_ids_size()) >= table.get_entry_count();
+    for (const ShardId shard_id : request.shard_ids()) {
+      const PrimaryTable::Entry* entry = table.find_entry(shard_id);
+      if (entry == nullptr) continue;
+      if (round_ == 0) round_ = entry->primary->start_confirmation_round();
+      if (covers_table_) {
+        is_confirmed_ = table.try_confirm_round(round_);
+        return;
+      }
+      is_confirmed_ &= entry->primary->try_confirm_round(round_);
+    }
+  }
+
+  Task<> wait_for_leases() {
+    const Timestamp timestamp = request_.min_timestamp();
+    if (!is_confirmed_ && covers_table_ && table_.is_current()) {
+      const std::vector<ShardParticipant*> representatives = table_.get_quorum_representatives();
+      for (ShardParticipant* primary : representatives)
+        co_await primary->wait_for_lease(timestamp, round_);
+      // The primaries and their quorums can have changed during the wait.
+      is_confirmed_ = table_.try_confirm_round(round_);
+    }
+    if (is_confirmed_ && table_.has_leases(timestamp)) co_return;
+    static auto& counter = get_counter("snapshot_shard_checks_total",
+                                       "Shards whose leases a snapshot round has checked singly.");
+    counter.Increment(request_.shard_ids_size());
+    for (const ShardId shard_id : request_.shard_ids()) {
+      if (const PrimaryTable::Entry* entry = table_.find_entry(shard_id))
+        co_await entry->primary->wait_for_lease(timestamp, round_);
+    }
+  }
+
+ private:
+  PrimaryTable& table_;
+  const proto::SnapshotRequest& request_;
+  ConfirmationRound round_ = 0;
+  // Whether the request has as many shards as `table_`, and so all of them unless some have moved.
+  bool covers_table_ = false;
+  bool is_confirmed_ = true;
+};
 
 }  // namespace
 
@@ -174,23 +225,17 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
   const TimePoint start_time = environment.loop.get_time();
   environment.delay_acknowledgements(Duration(request.acknowledgement_delay_nanoseconds()));
-  const std::shared_ptr<const PrimaryTable> table = shards_.get_primary_table();
+  const std::shared_ptr<PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
   response.set_has_time_lease(environment.loop.get_time() < environment.clock.get_lease().expiry);
   response.set_start_time_nanoseconds(start_time.time_since_epoch().count());
-  // A request with a timestamp only announces a snapshot, which the ceilings protect.
-  ConfirmationRound round = 0;
-  bool is_confirmed = true;
+  SnapshotConfirmation confirmation(*table, request);
   for (const ShardId shard_id : request.shard_ids()) {
     const PrimaryTable::Entry* entry = table->find_entry(shard_id);
     if (entry == nullptr) {
       response.add_moved_shard_ids(shard_id);
       continue;
-    }
-    if (request.min_timestamp() == 0) {
-      if (round == 0) round = entry->primary->start_confirmation_round();
-      is_confirmed &= entry->primary->try_confirm_round(round);
     }
     if (request.reports_primary_age()) {
       const uint64_t age = entry->primary->get_age().count();
@@ -222,12 +267,7 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
     }
   }
   response.set_timestamp(environment.generate_snapshot());
-  if (!is_confirmed || !table->has_leases(request.min_timestamp())) {
-    for (const ShardId shard_id : request.shard_ids()) {
-      if (const PrimaryTable::Entry* entry = table->find_entry(shard_id))
-        co_await entry->primary->wait_for_lease(request.min_timestamp(), round);
-    }
-  }
+  co_await confirmation.wait_for_leases();
   // The coordinator counts any later wait as transit time.
   response.set_end_time_nanoseconds(environment.loop.get_time().time_since_epoch().count());
   co_return response;

@@ -32,6 +32,8 @@ struct ReplicaContext {
   // See ReplicationOptions.
   RestartProof* restart_proof;
   SharedLease shared_lease{};
+  // See Replica::get_quorum_generation.
+  uint64_t quorum_generation = 0;
   TimeLeaseRegistry time_leases{clock};
 };
 

@@ -82,6 +82,7 @@ void ShardPrimary::handle_map_change() {
 
 void ShardPrimary::update_followers() {
   context_.shared_lease.invalidate_bound();
+  ++context_.quorum_generation;
   const Membership& membership = log_.get_latest_membership();
   const MemberList members = membership.members;
   const std::vector<NodeId> old_members = membership.list_old_members();
@@ -226,11 +227,15 @@ void ShardPrimary::rewind_follower(Follower& follower, LogIndex next_index, Foll
   enqueue_follower(follower);
 }
 
+void ShardPrimary::attach_follower(Follower& follower) {
+  if (!std::exchange(follower.is_attached, true)) ++context_.quorum_generation;
+}
+
 void ShardPrimary::handle_acknowledgement(const SentAppend& append, bool is_backlogged) {
   Follower* follower = find_follower(append);
   if (follower == nullptr) return;
   follower->is_backlogged = is_backlogged;
-  follower->is_attached = true;
+  attach_follower(*follower);
   follower->copy_start_time.reset();
   if (append.last_index > follower->match_index) follower->stall_start_time.reset();
   follower->match_index = std::max(follower->match_index, append.last_index);
@@ -285,7 +290,7 @@ void ShardPrimary::handle_rejection(const SentAppend& append,
   if (rejection.is_epoch_unverified()) {
     return rewind_follower(*follower, append.previous_index + 1, Follower::Mode::kAwaitingCopy);
   }
-  follower->is_attached = true;
+  attach_follower(*follower);
   if (rejection.is_copying() && !follower->copy_start_time)
     follower->copy_start_time = context_.event_loop.get_time();
   const CatchUpTracker& tracker = replica_.get_catch_up_tracker();
@@ -430,17 +435,14 @@ bool ShardPrimary::has_lease(Timestamp timestamp) {
 // A follower that has voted for a successor revokes the shard in every later response, which
 // deposes this primary before that response counts here.
 WaitQueue* ShardPrimary::request_confirmation(ConfirmationRound round, bool asks_all) {
-  const auto can_confirm = [](const Follower& follower) {
-    return follower.is_voter && follower.is_attached;
-  };
   absl::InlinedVector<PeerLink*, 4> pending_links;
   const auto is_quorum_complete = [&] {
     return has_quorum(is_local_voter_, [&](const Follower& follower) {
-      return can_confirm(follower) && !std::ranges::count(pending_links, follower.link);
+      return follower.can_confirm() && !std::ranges::count(pending_links, follower.link);
     });
   };
   for (const Follower& follower : followers_) {
-    if (can_confirm(follower) && follower.link->get_confirmed_round() < round)
+    if (follower.can_confirm() && follower.link->get_confirmed_round() < round)
       pending_links.push_back(follower.link);
   }
   if (is_quorum_complete()) return nullptr;
@@ -453,6 +455,19 @@ WaitQueue* ShardPrimary::request_confirmation(ConfirmationRound round, bool asks
     pending_links.erase(link);
   }
   return first_queue != nullptr ? first_queue : &missing_quorum_queue_;
+}
+
+// It has every input of request_confirmation that differs between primaries.
+QuorumKey ShardPrimary::make_quorum_key() const {
+  std::vector<std::pair<uintptr_t, MemberSets>> voters;
+  for (const Follower& follower : followers_) {
+    if (follower.can_confirm())
+      voters.emplace_back(reinterpret_cast<uintptr_t>(follower.link), follower.member_sets);
+  }
+  std::ranges::sort(voters);
+  QuorumKey key{majority_sizes_[0], majority_sizes_[1], is_local_voter_ ? local_member_sets_ : 0U};
+  for (const auto& [link, member_sets] : voters) key.insert(key.end(), {link, member_sets});
+  return key;
 }
 
 void ShardPrimary::handle_late_vote(const proto::ShardVote& vote) {

@@ -58,6 +58,7 @@ class ShardPrimary final : public SharedLease::Member {
   bool has_lease(Timestamp timestamp);
   // See Replica::request_confirmation.
   WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all);
+  [[nodiscard]] QuorumKey make_quorum_key() const;
   [[nodiscard]] bool has_recent_quorum() const;
   bool limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const override;
   // Returns the end of the loop's time lease, as far as a majority knows of it, or 0.
@@ -130,6 +131,7 @@ class ShardPrimary final : public SharedLease::Member {
       kAwaitingPacer,
     } mode = Mode::kStreaming;
 
+    [[nodiscard]] bool can_confirm() const { return is_voter && is_attached; }
     [[nodiscard]] bool is_waiting() const {
       return mode == Mode::kAwaitingCopy || mode == Mode::kAwaitingPacer;
     }
@@ -147,6 +149,7 @@ class ShardPrimary final : public SharedLease::Member {
   [[nodiscard]] uint64_t compute_quorum_value(uint64_t local_value,
                                               const Function& get_value) const;
   Follower* find_follower(const SentAppend& append);
+  void attach_follower(Follower& follower);
   void enqueue_follower(Follower& follower);
   void rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode);
   // For a follower whose probe has matched.

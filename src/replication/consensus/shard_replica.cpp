@@ -105,6 +105,13 @@ WaitQueue* ShardReplica::request_confirmation(ConfirmationRound round, bool asks
   return primary_->request_confirmation(round, asks_all);
 }
 
+QuorumKey ShardReplica::make_quorum_key() const {
+  TESSERA_CHECK(is_serving(), "make_quorum_key on shard {}, which is not serving", shard_id_);
+  return primary_->make_quorum_key();
+}
+
+uint64_t ShardReplica::get_quorum_generation() const { return context_.quorum_generation; }
+
 void ShardReplica::append_local_entries(std::span<LogEntry> entries) {
   const LogIndex first_index = log_.get_last_index() + 1;
   for (LogEntry& entry : entries) {

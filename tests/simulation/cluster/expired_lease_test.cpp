@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "common/metrics.h"
 #include "simulation/cluster/scenario_cluster.h"
 
 namespace tessera {
@@ -66,6 +67,38 @@ TEST(ValidLease, PrimaryAnswersNoReadWithoutAFollower) {
     ASSERT_EQ(cluster.run_query(client, "ROLLBACK"), "");
     cluster.simulator.run_for(1s);
   }
+}
+
+// The other shards of the primary still reach a follower.
+TEST(ValidLease, SnapshotNeedsAQuorumOfEveryShard) {
+  ScenarioCluster cluster({.worker_count = 5, .shard_count = 64});
+  SqlClient& client = open_client(cluster);
+  const std::string query = "SELECT sum(balance) FROM accounts";
+  for (const Account& account : cluster.accounts) {
+    SCOPED_TRACE(account.shard_id);
+    ASSERT_EQ(cluster.run_query(client, query), "0");
+    for (SimulatedProcess* follower : account.followers)
+      cluster.simulator.block_link(*account.primary, *follower);
+    const auto reply = ScenarioCluster::start_query(client, query);
+    cluster.simulator.run_for(10ms);
+    EXPECT_FALSE(reply->has_value());
+    cluster.simulator.heal_partitions();
+    EXPECT_EQ(cluster.wait_for_reply(reply), "0");
+    cluster.simulator.run_for(1s);
+  }
+}
+
+TEST(ValidLease, SnapshotOfAllShardsDoesNotCheckEachShard) {
+  constexpr int kShardCount = 64;
+  constexpr int kQueryCount = 40;
+  ScenarioCluster cluster({.worker_count = 5, .shard_count = kShardCount});
+  SqlClient& client = open_client(cluster);
+  const auto& shard_checks = get_counter("snapshot_shard_checks_total", "");
+  const double initial_count = shard_checks.Value();
+  for (int count = 0; count < kQueryCount; ++count)
+    ASSERT_EQ(cluster.run_query(client, "SELECT sum(balance) FROM accounts"), "0");
+  // The renewal of an expired lease can need single checks.
+  EXPECT_LT(shard_checks.Value() - initial_count, kShardCount * kQueryCount / 4);
 }
 
 TEST(ValidLease, PausedFollowerDelaysReadsOnlyBriefly) {

@@ -132,6 +132,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
     return round == 0 ||
            (!is_stopped_ && replica_.request_confirmation(round, /*asks_all=*/false) == nullptr);
   }
+  // See Replica. Both require that this primary has not stopped.
+  [[nodiscard]] QuorumKey make_quorum_key() const { return replica_.make_quorum_key(); }
+  [[nodiscard]] uint64_t get_quorum_generation() const { return replica_.get_quorum_generation(); }
   // Waits for has_lease and for the confirmation of `round`. Throws 40001 if the primary stops
   // first.
   Task<> wait_for_lease(Timestamp timestamp, ConfirmationRound round = 0);
