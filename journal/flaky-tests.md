@@ -169,3 +169,42 @@ A temporary offset in `ScenarioCluster` ran the directed scenarios with 9 other 
 | `ConcurrentDistributionFaults.*` | 2 of 60 | `find_leaks` saw a transaction of the background removal of rewritten rows, which was 2 or 55 ms old | A leak is a transaction in two samples. The second one has the time of the former single one |
 | The mutation `restored_state_hides_no_pending_version` | Not detected | Its scenario restored a saved state only after a chance checkpoint | A new scenario copies the shard |
 | The required paths of `RandomFaults`, and the deadlock of `tests/faults` | One run of the latter | The load causes them by chance | Further seeds run, or the load continues after the faults, until they have occurred. The assertions are the same |
+
+## The review of the tests that changed after 0.8
+
+An independent model run read each change of an existing fault test or simulation, against both 0.8 and 04f9b676. These were weaker than before:
+
+| Test | Change |
+|---|---|
+| `find_leaks` | It missed a transaction that started between its two samples and never ended. A third sample follows if the second has a transaction |
+| `Cutover.MigratesAnIdleTransactionWithoutPausingOthers` | Its transaction lasted 10 s instead of 41 s, and so ended before a move's abort after 30 s. It lasts 41 s again |
+| `Migration.WaitsForALockWaiterWhoseWritesCannotBeUndone` | It had been removed, but still holds. It is restored unchanged |
+| `Migration.RepeatsRowLockWaitsWithoutRepeatingTheirWrites` | It had been removed, because a cutover waits for row lock waits. `Migration.AppliesTheWritesOfRowLockWaitersOnce` has its statements and balances, and requires the failback after the waits |
+
+The others are as strict as the promises allow:
+
+| Test | Why the former one was wrong, and what remains checked |
+|---|---|
+| The deadlock of `tests/faults`, the paths of `RandomFaults` | Chance decided them. The assertions, faults and first seeds are the same, the extension is bounded, and it is checked too |
+| `ReleaseAfterReceipts.FirstWaiter...` and `.SuccessorWaits...` | They cut off the followers before a confirmation round that a response needs. The assertions are the same, and both fail with their mutations |
+| `ChangeStream.ReadDuringTheInvalidation...` | A batch that names an unavailable shard omits no change. It fails with its mutation |
+| The blocking transaction of `MoveScenario`, and the abort after 30 s | A small transaction migrates, so it blocks no move. They use a large one, with the assertions of 0.8. The wait of 40 s in 04f9b676 contradicts MOVE-5 |
+| `HiddenSpeculation.RerunAfterALockWaitSharesTheLockForALimitedTime`, removed | It tested a policy of 9 runs. `OneExpiredWindow...` and `SlowTransactionEnds...` check the shared lock and the end of the reruns for the policy of 3 |
+| `test_rolling_upgrades.py` | No statement needs cluster version 2, so it tests no refusal. `Upgrade.NewFormatsWait...` calls `require_cluster_version` directly. The first statement with such a gate needs a test on real processes again |
+| `start_waiter` of `test_lock_wait_results.py` | It waits for a new transaction id instead of a higher count, which an unrelated wait's end could prevent |
+| `Failover.RetriesTheCallsOfAStatementTogether`, `Spills.WriterFollowsACommitBeforeItsMerge` | The first resets the connections at the statement's request instead of a background one, and the second has more statements |
+
+## The history check of 0.9
+
+A release build of 26982020 ran on 4 cores of an overloaded machine. No history had a violation.
+
+| `faults.runner --duration 120` | Faults | Committed | Aborted | Unknown |
+|---|---|---|---|---|
+| `--seed 1101 --partitions --moves` | 9 | 32,311 | 9,264 | 16 |
+| `--seed 1102 --extended 200 --memory-mib 256 --evict` | 22 | 65,627 | 15,815 | 24 |
+| `--seed 1103 --partitions --schema 10` | 17 | 33,096 | 13,469 | 18 |
+| `--seed 1104 --partitions --overlap 2 --side 32 --memory-mib 256` | 12 | 15,055 | 31,722 | 14 |
+
+Five further runs combined spills, savepoints, escrow increments, triggers, partitions and large insertions after DDL with 469 moves, 14 kills and 12 restarts, beside a subscriber and an archive.
+After 1,450 commits all sums were exact, and each subscriber and restored archive equaled its source. The runs without kills had three 40001 errors. The one that was traced
+hit a statement on several shards at a cutover, which [MOVE-5 allows](../docs/internals/moves.md#errors-that-a-move-can-cause).

@@ -397,11 +397,14 @@ TEST(Cutover, MigratesAnIdleTransactionWithoutPausingOthers) {
                                                account.shard_id, &Account::shard_id);
   SqlClient& client = open_client(cluster);
   ASSERT_EQ(cluster.run_query(client, "BEGIN;" + make_deposit(account)), "");
+  cluster.simulator.run_for(1s);
   ClientGroup clients(cluster);
   clients.start_client([&] { return make_deposit(neighbor); }, [](const TextRows&) {}, 50ms);
   const auto move = cluster.start_move(account.shard_id);
   cluster.simulator.run_for(10s);
   EXPECT_EQ(*move, "");
+  // The transaction outlasts the timeout after which a move aborts those that cannot migrate.
+  cluster.simulator.run_for(30s);
   EXPECT_EQ(cluster.run_query(client, "COMMIT"), "");
   clients.stop_clients();
   EXPECT_THAT(clients.errors, IsEmpty());

@@ -183,6 +183,46 @@ TEST_F(Migration, DoesNotRepeatALaterStatementThatHasWritten) {
   EXPECT_EQ(run_query(other_client, "COMMIT; SELECT sum(balance) FROM accounts"), "6");
 }
 
+TEST_F(Migration, AppliesTheWritesOfRowLockWaitersOnce) {
+  const std::string update = "UPDATE accounts SET balance = balance + 1 WHERE id ";
+  ASSERT_EQ(run_query(client, "BEGIN;" + update + "= 9"), "");
+  const std::vector<Reply> replies{
+      start_query(other_client, update + "IN (1, 9)"),
+      start_query(open_client(*this), "BEGIN;" + update + "= 2;" + update + "= 9; COMMIT"),
+      start_query(open_client(*this),
+                  "BEGIN;" + update + "= 3; SAVEPOINT a;" + update + "IN (3, 4, 9); COMMIT"),
+      start_query(open_client(*this),
+                  "BEGIN;" + update +
+                      "= 5; SAVEPOINT a; INSERT INTO accounts VALUES (100, 1, ''), (9, 1, '') "
+                      "ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1; COMMIT")};
+  worker.restart_process();
+  simulator.run_for(10s);
+  for (const Reply& reply : replies) EXPECT_EQ(*reply, std::nullopt);
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  for (const Reply& reply : replies) EXPECT_EQ(wait_for_reply(reply), "");
+  EXPECT_EQ(run_query(client,
+                      "SELECT string_agg(id || ':' || balance, ' ' ORDER BY id) FROM accounts "
+                      "WHERE balance > 0"),
+            "1:1 2:1 3:2 4:1 5:1 9:5 100:1");
+  simulator.run_for(70s);
+  EXPECT_EQ(get_primary_name(), worker.get_name());
+}
+
+// Its request has no undo mark.
+TEST_F(Migration, WaitsForALockWaiterWhoseWritesCannotBeUndone) {
+  const std::string update = "UPDATE accounts SET balance = balance + 1 WHERE id ";
+  ASSERT_EQ(run_query(client, "BEGIN;" + update + "= 9"), "");
+  const Reply reply = start_query(
+      other_client, "BEGIN;" + update + "= 1;" +
+                        "INSERT INTO accounts VALUES (100, 1, ''), (9, 1, '') ON CONFLICT (id) DO "
+                        "UPDATE SET balance = accounts.balance + 1; COMMIT");
+  worker.restart_process();
+  simulator.run_for(10s);
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(wait_for_reply(reply), "");
+  EXPECT_EQ(run_query(client, "SELECT sum(balance) FROM accounts"), "4");
+}
+
 TEST_F(Migration, KeepsEscrowIncrementsAndTheirBounds) {
   ASSERT_EQ(
       run_query(client,

@@ -61,8 +61,14 @@ std::vector<std::string> find_leaks(SimulatedCluster& cluster, const TrafficMoni
     }
   }
   // Background work, such as the removal of a rewritten table's rows, has short transactions.
-  for (const auto& [key, description] : list_pending_transactions(cluster)) {
-    if (earlier_transactions.contains(key)) leaks.push_back(description);
+  // So a leak is a transaction that the preceding or the following sample has too.
+  if (const auto transactions = list_pending_transactions(cluster); !transactions.empty()) {
+    simulator.run_for(kReportTimeout);
+    const auto later_transactions = list_pending_transactions(cluster);
+    for (const auto& [id, description] : transactions) {
+      if (earlier_transactions.contains(id) || later_transactions.contains(id))
+        leaks.push_back(description);
+    }
   }
   const Duration deadline = simulator.get_elapsed_time() + kSpillCleanupTimeout;
   for (SimulatedCluster::WorkerNode& worker : cluster.workers) {
