@@ -182,6 +182,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [fleet](fleet.md) | What limited 40 and 1,000 machines. |
 | [production-day](production-day.md) | One benchmark runs all events in one cluster. |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of releases 0.5 to 0.8 cost. |
+| [merge-of-0.9](merge-of-0.9.md) | One revert joined the features of 04f9b676 with the fixes of 0.8, and what that cost in speed. |
 | [side-by-side](side-by-side.md) | The runs behind the ratios to Citus, PostgreSQL and release 0.1. |
 | [release-measurements](release-measurements.md) | The release build on one machine: events, overload, CPU, bulk operations and backups. |
 | [baseline](baseline.md), [release-0.1-measurements](release-0.1-measurements.md) | The figures of earlier builds. |
