@@ -9,14 +9,17 @@ namespace {
 
 constexpr Duration kTimeRequestTimeout = 250ms;
 
+auto& get_violation_counter() {
+  return get_counter("clock_rate_violations_total",
+                     "Samples of the time server that contradicted earlier ones.");
+}
+
 void publish_sample(Duration interval_width, bool is_consistent) {
   static auto& width_gauge = get_gauge("time_interval_width_seconds",
                                        "The uncertainty of cluster time after the last sample.");
-  static auto& violation_counter = get_counter(
-      "clock_rate_violations_total", "Samples of the time server that contradicted earlier ones.");
   width_gauge.Set(std::chrono::duration<double>(interval_width).count());
   if (is_consistent) return;
-  violation_counter.Increment();
+  get_violation_counter().Increment();
   spdlog::warn(
       "the rate of the hardware clock has changed by over 0.1% against the time server's; "
       "snapshots use rounds until it is stable");
@@ -33,6 +36,8 @@ const NodeInfo* find_time_server(const ClusterMap& map) {
 
 TimeSampler::TimeSampler(RpcNode& monitor_node, ClusterView& cluster_view)
     : rpc_node_(monitor_node) {
+  // An alert on the counter's increase needs a sample of 0.
+  get_violation_counter();
   cluster_view.add_listener([this, &cluster_view] {
     rpc_node_.get_loop().post_callback([this, map = cluster_view.share_map()] { map_ = map; });
   });
