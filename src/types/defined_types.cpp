@@ -308,10 +308,10 @@ class TypeDecoder {
                             read_string()};
     for (int64_t check_count = read_integer(); check_count > 0; --check_count)
       domain.checks.push_back({read_string(), read_string(), read_oid(), read_integer() != 0});
-    domain.default_relation_oids.resize(read_integer());
-    for (uint32_t& oid : domain.default_relation_oids) oid = read_oid();
-    domain.functions.resize(read_integer());
-    for (auto& function : domain.functions) function = {read_oid(), read_string()};
+    for (int64_t relation_count = read_integer(); relation_count > 0; --relation_count)
+      domain.default_relation_oids.push_back(read_oid());
+    for (int64_t function_count = read_integer(); function_count > 0; --function_count)
+      domain.functions.push_back({read_oid(), read_string()});
     while (!input_.empty()) domain.expression_types.push_back(read_type().get_declared_type());
     return domain;
   }
