@@ -232,3 +232,26 @@ copy: 5.60 5.78 5.82 s (0.6+4.6+0.6+6.5 us/row)
   coordinator may only be saturated. The host withheld 22 and 6 s during these runs. They were not repeated at equal rates.
 - A rejoin gave 34 ms on both builds. In the run of 86f400c8 with 1,278 ms, latency was already rising before the event.
 - docs/latency.svg showed f42cea2 and was removed. bench/results/latency still has that build's timelines.
+
+## Releases 0.8 and 0.9
+
+`bench/run marketplace/main_job --buyers 200000 --seconds 6` ran as an ordinary role, and then with `--superuser --forms uniform skewed`. The builds b67cecb7 (0.8)
+and 65b9156e (0.9) alternated, both under the latter's scripts. Each cell lists runs 1, 2 and 3. Latencies are in ms.
+
+**The host was overloaded:** in runs of 159 to 166 s, the 32 virtual CPUs waited 450, 723 and 965 s for it on 0.8, and 414, 965 and 252 s on 0.9.
+The load changed within runs, so even the two rates of one ratio can be from different conditions. The runs were not repeated on an idle host.
+
+| Release | Form | Tessera, tps | p99 | Checkout p99 | PostgreSQL, tps | p99 | Checkout p99 | Ratio of each run | Ratio of medians |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.9 | uniform keys | 91,138; 22,784; 28,487 | 25.0; 135.2; 103.9 | 35.6; 172.0; 133.1 | 52,294; 17,448; 18,608 | 8.8; 37.6; 34.3 | 10.2; 46.3; 43.3 | 1.74; 1.31; 1.53 | 1.53 |
+| 0.9 | skewed keys | 50,328; 10,992; 50,831 | 43.3; 126.0; 43.8 | 80.4; 481.3; 65.3 | 41,525; 11,533; 45,036 | 5.2; 25.9; 4.3 | 20.4; 69.1; 16.6 | 1.21; 0.95; 1.13 | 1.21 |
+| 0.9 | skewed, as procedures on both | 103,753; 33,565; 126,880 | 18.9; 60.7; 9.3 | 28.9; 80.9; 13.6 | 52,196; 15,134; 48,107 | 6.4; 24.3; 6.8 | 51.5; 99.3; 54.5 | 1.99; 2.22; 2.64 | 2.16 |
+| 0.9 | skewed, with `speculative_increments` | 101,514; 21,450; 113,292 | 16.1; 121.3; 11.4 | 22.0; 161.8; 16.1 | 46,978; 11,706; 44,690 | 4.5; 28.3; 4.7 | 18.7; 104.4; 17.7 | 2.16; 1.83; 2.54 | 2.27 |
+| 0.9 | superuser, uniform keys | 44,737; 42,837; 150,128 | 71.2; 74.8; 14.6 | 92.2; 99.3; 20.9 | 19,732; 20,284; 51,154 | 28.3; 29.2; 9.0 | 35.3; 36.6; 10.8 | 2.27; 2.11; 2.93 | 2.21 |
+| 0.9 | superuser, skewed keys | 14,195; 13,562; 66,436 | 189.4; 157.7; 21.1 | 411.6; 409.6; 58.1 | 15,597; 23,379; 44,464 | 15.6; 11.7; 4.6 | 40.2; 30.3; 19.7 | 0.91; 0.58; 1.49 | 0.61 |
+| 0.8 | uniform keys | 50,777; 30,663; 22,376 | 41.7; 82.4; 132.1 | 55.3; 97.8; 160.8 | 33,616; 23,909; 16,783 | 19.3; 23.2; 36.4 | 26.6; 28.9; 45.1 | 1.51; 1.28; 1.33 | 1.28 |
+| 0.8 | skewed keys | 13,508; 9,458; 6,778 | 305.2; 454.7; 569.3 | 456.7; 655.4; 938.0 | 24,765; 16,648; 11,401 | 9.4; 15.7; 25.9 | 38.9; 54.3; 78.3 | 0.55; 0.57; 0.59 | 0.57 |
+| 0.8 | skewed, as procedures on both | 42,864; 32,229; 23,907 | 31.4; 48.1; 81.9 | 41.2; 66.0; 107.5 | 22,502; 21,910; 16,370 | 16.0; 13.2; 20.4 | 99.8; 54.5; 58.6 | 1.90; 1.47; 1.46 | 1.47 |
+| 0.8 | skewed, with `speculative_increments` | 33,348; 25,884; 24,904 | 54.3; 73.7; 77.8 | 72.2; 95.7; 98.8 | 25,647; 17,279; 12,512 | 9.3; 14.7; 20.2 | 35.8; 58.1; 57.9 | 1.30; 1.50; 1.99 | 1.50 |
+| 0.8 | superuser, uniform keys | 51,301; 38,020; 37,555 | 68.1; 68.6; 73.7 | 91.1; 86.0; 94.7 | 27,651; 27,175; 23,440 | 25.1; 21.1; 24.6 | 31.7; 26.8; 30.1 | 1.86; 1.40; 1.60 | 1.40 |
+| 0.8 | superuser, skewed keys | 33,328; 39,619; 10,336 | 75.8; 74.8; 456.7 | 175.1; 134.1; 634.9 | 36,983; 41,055; 13,215 | 7.0; 5.1; 20.5 | 22.8; 20.0; 66.0 | 0.90; 0.97; 0.78 | 0.90 |
