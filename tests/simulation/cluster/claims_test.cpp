@@ -110,10 +110,10 @@ TEST_F(Claims, CommitDoesNotWaitForAQueuedLockRequest) {
   create_stock(10);
   const Transaction sale = begin_with(make_sale(1), "7");
   end_with(sale, kNote);
-  const Transaction locker =
-      begin_with(fmt::format("{}; SELECT note FROM accounts WHERE id = 1", kLock), kWaits);
+  const Transaction locker = begin_with(kLock, kWaits);
   end_with(sale, "COMMIT");
-  EXPECT_EQ(poll_reply(locker.reply), "a");
+  EXPECT_EQ(poll_reply(locker.reply), "1");
+  EXPECT_EQ(run_query(locker.client, "SELECT note FROM accounts WHERE id = 1"), "a");
 }
 
 TEST_F(Claims, SalesBehindAPriceChangeAreGrantedTogether) {
