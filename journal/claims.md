@@ -44,7 +44,7 @@ fleet's arrivals per round trip. Both builds ran at the same time, once. Cells a
 | Sell-out and restock | 23 for 9.3 s; 103, 147 | 88 for 1.7 s; 115, 99 | 104; 99, 100 | 103; 98, 100 |
 | Failover | 46; **17, 17, 10, 3, 3** | 96; 100, 100 | 43; **10, 14, 15, 13, 3** | 99; 99, 101 |
 
-`exclusive_increments_total` stayed at 0 in all runs after the change. The cost for rows without contention has not been measured.
+`exclusive_increments_total` stayed at 0 in all runs after the change. Escrow columns, and the triggers with pauses, moves and price changes, have not run on real connections. The cost for rows without contention has not been measured.
 
 ## Testing
 
@@ -75,5 +75,6 @@ Not built:
    `ROLLBACK TO`, a flag in the log for restored holders, and item 2.
 10. **A gate for rolling upgrades.** A worker of an earlier release ignores `has_hidden_increments`, and reports "no row" for a write of a row with the transaction's own claim. The upgrade's order is safe, with workers first. A rollback in that order
     is not: until the gate exists, `try_defer_unmatched_write` can let a routine raise its error for a missing row.
+   `format_changes.toml` also lacks that field and `BlockedProbeNotice`.
 11. All waiting increments follow only an exclusive holder that ends. One that releases its row early passes it on in queue order.
 12. A waiter that holds locks still sends deadlock probes on a timer, and the searches of `Lock` and `ClaimSet` are linear in the holders.

@@ -252,7 +252,8 @@ TEST_F(ClaimsInDoubt, IncrementWaitsForARestoredClaim) {
 class MixWorkload final : public FaultedWorkload {
  public:
   explicit MixWorkload(SimulatedCluster& cluster)
-      : FaultedWorkload(cluster, {SqlState::kRaiseException}) {}
+      : FaultedWorkload(cluster, {SqlState::kRaiseException}),
+        forces_spills_(cluster.shape.spill.shard_memory_size < SpillOptions().shard_memory_size) {}
 
   Task<> create_table(SqlClient& client) const override {
     co_await client.execute_with_retries(R"(
@@ -284,7 +285,7 @@ class MixWorkload final : public FaultedWorkload {
         "SELECT least(min(available), 0), sum(sold) - (SELECT count(*) FROM orders),"
         "  (SELECT sum(balance) FROM sellers) - (SELECT sum(amount) FROM orders) FROM listings");
     if (rows != TextRows{{"0", "0", "0"}}) violations_.emplace_back("the audit is not exact");
-    if (const int count = exclusive_increments_.get_count(); count != 0)
+    if (const int count = exclusive_increments_.get_count(); count != 0 && !forces_spills_)
       violations_.push_back(fmt::format("{} increments took the exclusive lock", count));
     co_return violations_;
   }
@@ -334,6 +335,8 @@ class MixWorkload final : public FaultedWorkload {
     co_await client.execute_query("COMMIT");
   }
 
+  // A transaction that must spill takes exclusive locks.
+  bool forces_spills_;
   ExclusiveIncrementCount exclusive_increments_;
   int last_number_ = 0;
 };
