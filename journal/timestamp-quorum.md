@@ -19,6 +19,9 @@ The code is in `src/metadata/quorum`, and the simulation in `tests/simulation/qu
 | `MedianClock` | Estimates the median member's wall clock, which each round proposes. It affects only speed. |
 | `select_quorum_members` | Chooses five, three or one: workers before coordinators, spread over zones and then machines. |
 | `GenerationPlanner` | Computes the next `QuorumState` from the stored one. The controller stores it by compare-and-set. |
+| `controller/quorum_service` | Runs the planner on the leader after a node's process or status has changed, and with a backoff otherwise. The record is part of the cluster map. |
+
+Every worker and coordinator runs a member on its monitor loop. A coordinator's has no disk. `tessera_nodes.is_quorum_member` and the controller's metrics show the generation.
 
 A **generation** is a fixed set of processes. To replace it, the controller stores a successor, **seals** the members for it, and stores its start values:
 
@@ -59,14 +62,18 @@ The first design had two faults, both found by reasoning. Each has a test and a 
 - **A client kept its stable values across a recovery from the shards.** That start can be below a stable clock estimate, so the client would have
   acknowledged later commits without a round. It lowers them to the recovery's timestamp.
 
+The random simulation passed 3,000 seeds. Each of the 13 mutations fails its directed test, but the default seeds of the random one missed most of them.
+
 ## What remains
 
-- **The cluster.** No node creates a `QuorumMember` or a `QuorumClient`, the controller does not call the planner, and the map lacks the record.
+- **Coordinators have no `QuorumClient`.** Each loop needs one, with a map listener that passes `ClusterMap::quorum` to `set_state`. The console does not show the members.
+- **A cluster version.** An older controller drops the record, after which sealed members refuse the repeated generation numbers. Relying on the quorum needs a gate.
+- **`QuorumService` passes the primaries' clocks as the shards' ceilings,** from a `SnapshotRequest`. They cover the acknowledged commits, but not the reads at a hint.
 - **A recovery from the shards needs a fence.** A delayed request with a bound of the old generation can raise a shard's ceiling after the controller has
   read it, and its coordinator can hold a stable value above the new start. The request for the ceilings should make the shards refuse earlier generations.
   Snapshots of those generations above `shard_recovery_timestamp` must get 40001. The simulation treats the shards as one number, and omits this.
-- **Restored metadata.** A controller that has lost a stored successor can name another. Members that are sealed for the first do not count as stopped, so the
-  replacement waits, but restarted ones do count. It should adopt a later seal, and plan nothing while any shard is unconfirmed. No test covers this.
+- **Restored metadata.** The controller adopts a later record from the nodes' maps. Until one of them reports, it can name a second successor. Members that are sealed for the first do not count as stopped, so the
+  replacement waits, but restarted ones do count. It should adopt a later seal, and plan nothing while any shard is unconfirmed. Only the adoption has a test.
 - **Not tolerated:** two old disks in one generation, an abandoned member that keeps running, and a member that keeps running beside a copy of its disk.
 - **Speed.** Nothing is measured. Missing are a dedicated thread for the member, a function call for a member in the client's process, and the variants of one
   client for each process and of asking three members first. `wait_for_bound` and `wait_until_stable` allocate a coroutine frame and a timer.

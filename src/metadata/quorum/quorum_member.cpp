@@ -22,7 +22,7 @@ Timestamp add_ceiling_lead(Timestamp timestamp, Duration lead) {
 
 }  // namespace
 
-QuorumMember::QuorumMember(RpcNode& rpc_node, FileSystem& file_system)
+QuorumMember::QuorumMember(RpcNode& rpc_node, FileSystem* file_system)
     : rpc_node_(rpc_node),
       loop_(rpc_node.get_loop()),
       file_system_(file_system),
@@ -133,15 +133,17 @@ Task<> QuorumMember::run_ceiling_writer() {
 Task<> QuorumMember::write_ceiling() {
   CeilingRecord record = durable_;
   const bool is_first_write = record.disk_id == 0;
-  if (is_first_write) {
+  if (is_first_write && file_system_ != nullptr) {
     // The earlier process can have left this record unsynced, so it is written again.
     co_await loop_.run_blocking(BlockingPool::kLog,
-                                [&] { record = read_ceiling_file(file_system_); });
-    if (record.disk_id == 0) record.disk_id = loop_.generate_random() | 1;
+                                [&] { record = read_ceiling_file(*file_system_); });
   }
+  if (record.disk_id == 0) record.disk_id = loop_.generate_random() | 1;
   record.ceiling = std::max(record.ceiling, target_ceiling_);
-  co_await loop_.run_blocking(BlockingPool::kLog,
-                              [&] { write_ceiling_file(file_system_, record, is_first_write); });
+  if (file_system_ != nullptr) {
+    co_await loop_.run_blocking(BlockingPool::kLog,
+                                [&] { write_ceiling_file(*file_system_, record, is_first_write); });
+  }
   durable_ = record;
 }
 

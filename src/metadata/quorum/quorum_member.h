@@ -19,7 +19,8 @@ inline constexpr Duration kQuorumCeilingLead = 4s;
 // generations. It runs on the loop of `rpc_node`, and must live until that loop stops.
 class QuorumMember {
  public:
-  QuorumMember(RpcNode& rpc_node, FileSystem& file_system);
+  // Without `file_system`, a restart is like one with an empty disk.
+  QuorumMember(RpcNode& rpc_node, FileSystem* file_system);
 
  private:
   void handle_round(const proto::QuorumRoundRequest& request, ConnectionId connection_id);
@@ -33,7 +34,7 @@ class QuorumMember {
 
   RpcNode& rpc_node_;
   EventLoop& loop_;
-  FileSystem& file_system_;
+  FileSystem* const file_system_;
   const uint64_t process_id_;
   // Never above `durable_.ceiling`.
   QuorumValues values_;

@@ -30,7 +30,7 @@ QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count) : simul
                                      .is_alive = true};
     workers.push_back(&simulator.add_process(name));
     workers.back()->start_role([](SimulatedProcess& process) {
-      return std::make_unique<QuorumMember>(start_rpc_node(process), process.get_file_system());
+      return std::make_unique<QuorumMember>(start_rpc_node(process), &process.get_file_system());
     });
   }
   for (size_t index = 0; index < kClientCount; ++index) {
