@@ -53,7 +53,6 @@ struct ClusterState {
   // See ClusterMap.
   ClusterVersion cluster_version = ClusterVersion::kUnassigned;
   ClusterVersion required_version = ClusterVersion::kUnassigned;
-  proto::QuorumState quorum{};
 };
 
 template <typename Message>
