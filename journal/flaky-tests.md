@@ -196,7 +196,7 @@ The others are as strict as the promises allow:
 
 ## The history check of 0.9
 
-A release build of 26982020 ran on 4 cores of an overloaded machine. No history had a violation.
+A release build of 515ef72a ran on 4 cores of an overloaded machine. No history had a violation.
 
 | `faults.runner --duration 120` | Faults | Committed | Aborted | Unknown |
 |---|---|---|---|---|

@@ -23,7 +23,7 @@ The tests and mutations of both stayed. Reading found about 25 more places where
 
 ## Measurements
 
-"Merged" is a release build of 26982020, before the fix below. It had the execution profile of 04f9b676, so its changed functions were compiled without one. That share of the differences was not measured.
+"Merged" is a release build of 515ef72a, before the fix below. It had the execution profile of 04f9b676, so its changed functions were compiled without one. That share of the differences was not measured.
 
 The main job ran on an idle machine. The figures are thousands of transactions per second.
 
@@ -66,7 +66,7 @@ The lookups lost nine tenths of their rate. 04f9b676 took their snapshots from a
 Primaries with the same voters are confirmed by the same answers. So a `PrimaryTable` keeps one primary for each distinct quorum, and selects them again when a follower attaches or a membership changes.
 Waiting for all links of the loop would need no such list, but one slow peer would then delay every snapshot.
 
-These are development builds, which use more CPU than those above. The first is of 7304e1c9.
+These are development builds, which use more CPU than those above. The first is of dcdd14df.
 
 | Load | Before | After |
 |---|---|---|
@@ -78,4 +78,12 @@ These are development builds, which use more CPU than those above. The first is 
 | The same: CPU | 22, 23, 23 | 16, 16, 18 |
 
 With `tessera.clock_snapshots = on`, the fixed development build made 6,246, 7,780 and 7,345 local lookups per second. With it off, the release build of 04f9b676 made 5,072, 8,446 and 9,840.
-A release build with the fix has not been measured.
+
+Release builds then ran in turn on 16 cores of a machine at a load of about 45, with default settings, 500,000 rows and 8 clients. The figures are lookups per second in runs of 4 s.
+
+| Index | 04f9b676 | 0.9, with the fix | 0.8 |
+|---|---|---|---|
+| Local | 11,219, 8,667, 11,116 | 7,691, 4,125, 9,725 | 1,364, 1,573, 2,626 |
+| Global | 18,157, 16,663, 17,880 | 5,277, 3,844, 6,805 | 2,479, 2,159, 2,709 |
+
+The remaining cost is probably the snapshot's round, which asks every loop also for a lookup that reads two shards.

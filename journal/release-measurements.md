@@ -236,7 +236,7 @@ copy: 5.60 5.78 5.82 s (0.6+4.6+0.6+6.5 us/row)
 ## Releases 0.8 and 0.9
 
 `bench/run marketplace/main_job --buyers 200000 --seconds 6` ran as an ordinary role, and then with `--superuser --forms uniform skewed`. The builds b67cecb7 (0.8)
-and 65b9156e (0.9) alternated, both under the latter's scripts. Each cell lists runs 1, 2 and 3. Latencies are in ms.
+and 1feef615 (0.9) alternated, both under the latter's scripts. Each cell lists runs 1, 2 and 3. Latencies are in ms.
 
 **The host was overloaded:** in runs of 159 to 166 s, the 32 virtual CPUs waited 450, 723 and 965 s for it on 0.8, and 414, 965 and 252 s on 0.9.
 The load changed within runs, so even the two rates of one ratio can be from different conditions. The runs were not repeated on an idle host.

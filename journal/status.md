@@ -2,6 +2,24 @@
 
 [Known issues](../docs/known-issues.md) lists the open bugs, and [performance](../docs/performance.md) has the figures. This page says what has been tried, and what has not.
 
+## Unfinished work in the history
+
+Revert the second commit of a row to continue. Neither has passed the whole of `.ci/run`, or had an independent test.
+
+| Work | Last commit | Taken out by | State |
+|---|---|---|---|
+| Claims for every increment, without a fallback to the exclusive lock | 984fd105 | 4d45c9b3 | It recovered from the seven triggers that ran, in one small run each. Its `journal/claims.md` lists 12 open items, among them guards on escrow columns and the migration of claims. It changes messages, so it needs a gate unless it is part of 0.9. Its assertion of no exclusive increments exempts forced spills, which needs a review. DDL on busy tables and increments in triggers are not started. |
+| The members, rounds and generations of the timestamp quorum | 440d1623 | f88a5448 | Its simulation passed 3,000 seeds. No transaction uses it. Its `journal/timestamp-quorum.md` lists the rest; the recovery from the shards' ceilings lacks a fence. |
+
+## What the merge of 0.9 still lacks
+
+- **Lookups on all shards and expiry are slower than in 04f9b676,** which took snapshots from clocks ([figures](merge-of-0.9.md)). The timestamp quorum is to replace the snapshot rounds.
+- **An ordinary role gets less than the superuser's rate,** because each of its transactions reads shard 0. The same quorum is to remove that.
+- `ATTACH` gives 0A000 for a table with column privileges, and for some tables with another column order. [The reference](../docs/reference/partitions.md) lists them.
+- The generators of DDL and of backups have run hundreds of seeds with the new features, not thousands.
+- `MERGE` and upserts under a policy with a correlated subquery took 25 to 55 times PostgreSQL's time, and row movement under triggers 6 to 12 times, with a development build on a loaded machine.
+- No statement needs cluster version 2, so the gate has only a simulation test. The refusal between nodes of 0.8 and 0.9 was tried once, and has no test.
+
 ## Lost data and wrong results
 
 | Bug | Attempts | Untried |
@@ -57,7 +75,7 @@ The repair after an abandonment had lost data in each of the eight independent r
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
 - `EXISTS` omits the calls of a window function's argument. PostgreSQL does not.
 - With `tessera.clock_snapshots`, a clock's step just before a partition may invert a feed.
-- `test_keys_of_pending_checks_are_spilled` took twice as long as with 0.8, in one run on shared cores.
+- `test_keys_of_pending_checks_are_spilled` takes twice as long as with 0.8, [probably because it reads spilled rows](merge-of-0.9.md).
 - Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
 - Streams with many DDL transactions seem slower than in 0.4.
 - `create_distributed_table` of a table with a definition of 7 MB took 23 s, against 3 s in 0.5.
