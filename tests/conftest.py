@@ -81,7 +81,8 @@ def shared_cluster(create_shared_cluster: ClusterFactory) -> LocalCluster:
 @pytest.fixture(scope="module")
 def postgres() -> Iterator[PostgresServer]:
     """A running PostgreSQL server, as the oracle."""
-    with run_postgres_server() as server:
+    # The timing of autovacuum would change its plans and the order of unsorted rows.
+    with run_postgres_server(autovacuum="off") as server:
         yield server
 
 

@@ -118,7 +118,9 @@ INSERT INTO levels VALUES (0), (1);
 ALTER DOMAIN amount DROP CONSTRAINT small_quantity_check;
 ALTER DOMAIN pair DROP CONSTRAINT pair_check;
 ALTER DOMAIN warm SET DEFAULT 'green';
-\dD
+-- psql does not sort the checks of a domain, and `code` has two.
+\dD [^c]*
+SELECT conname, pg_get_constraintdef(oid, true) FROM pg_constraint WHERE contypid = 'code'::regtype ORDER BY 1;
 \dT
 \dd
 SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute
