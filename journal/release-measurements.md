@@ -239,7 +239,8 @@ copy: 5.60 5.78 5.82 s (0.6+4.6+0.6+6.5 us/row)
 and 1feef615 (0.9) alternated, both under the latter's scripts. Each cell lists runs 1, 2 and 3. Latencies are in ms.
 
 **The host was overloaded:** in runs of 159 to 166 s, the 32 virtual CPUs waited 450, 723 and 965 s for it on 0.8, and 414, 965 and 252 s on 0.9.
-The load changed within runs, so even the two rates of one ratio can be from different conditions. The runs were not repeated on an idle host.
+The load changed within runs, so even the two rates of one ratio can be from different conditions. [Performance](../docs/performance.md#the-marketplace-mix) has a repetition
+with f15a0048, in whose runs the virtual CPUs waited 2 to 17 s.
 
 | Release | Form | Tessera, tps | p99 | Checkout p99 | PostgreSQL, tps | p99 | Checkout p99 | Ratio of each run | Ratio of medians |
 |---|---|---|---|---|---|---|---|---|---|
