@@ -32,6 +32,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [escrow](escrow.md) | Increments of declared columns share the row's lock. |
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
 | [hot-row-convoys](hot-row-convoys.md) | Non-interactive increments speculate from their first run, and again after an expired window. |
+| [claims](claims.md) | An increment waits instead of locking exclusively, so that no disturbance changes its lock mode. |
 | [early-release-stays](early-release-stays.md) | Default tables keep early release and hidden speculation. |
 
 ## Replication and failures

@@ -93,13 +93,13 @@ directory and `.md`, or the original requirements, which are not in the reposito
 |-|-|-|
 |HOT-1|Speculative increments give only results that PostgreSQL could give; an interactive transaction speculates only with `speculative_increments = true`.|hot-rows|
 |HOT-2|After early release, a successor sees all of its predecessor's writes, commits after it, and gets 40001 if it aborts.|hot-rows|
-|HOT-3|A row's waiter is directly overtaken at most 8 times.|hot-rows|
+|HOT-3|A row's waiter is directly overtaken at most 8 times, apart from the waiting increments that follow each exclusive holder, undecided increments, and requests in a cycle.|hot-rows|
 |HOT-4|A statement other than a locked write can rely on an earlier increment as a mutex, or gets 40001 or 40P01.|hot-rows|
 |HOT-5|If a predecessor is in doubt for 3 s, its successors' commits get 40001 or 08007; at most 17 depend on it.|hot-rows|
 |HOT-6|On a default table, after an `UPDATE` has returned, every statement that any session starts sees the commit of the row's previous writer.|hot-rows|
 |HOT-7|An answer that depends on a provisional version (`RETURNING`, a rejecting filter, an error), and any other reader or lock, waits for its outcome.|hot-rows|
 |HOT-8|An autocommit `CALL`, `DO` or `SELECT f()`, and a query or pipeline with its `COMMIT`, speculate on default tables.|hot-rows|
-|HOT-9|If such a transaction runs again (other statement, deadlock, 500 ms), it takes effect once, and the client gets only the second run's results.|hot-rows|
+|HOT-9|If such a transaction runs again (other statement, deadlock, lock probe), it takes effect once, and the client gets only the last run's results.|hot-rows|
 |HOT-10|Increments in triggers, `WITH` or nested functions, or after a notice, savepoint, cursor, `SET` or reserved id, take the exclusive lock.|hot-rows|
 |HOT-11|Speculation never violates a `CHECK` or a `WHERE` guard, so a sell-out stops exactly.|hot-rows|
 |ESC-1|Eligible escrow increments share the row lock; other writes and `FOR UPDATE` wait, `FOR KEY SHARE` does not.|escrow|

@@ -55,7 +55,7 @@ The repair after an abandonment had lost data in each of the eight independent r
   type changes under a unique pattern index, `populate_record` in a stored expression, `SELECT INTO` over a failing join, and the leak of revocation counts.
 - These need a feature: [a restarted coordinator without shard 0](bugs/restarted-coordinator-needs-shard-0.md), and the revocation of certificates.
 - The 40001 and 40P01 of early release and hidden speculation [stay by decision](early-release-stays.md).
-- **Hot rows collapse on 102 workers.** [Two causes are fixed](hot-row-convoys.md), and that entry names the next step. [fleet-time](fleet-time.md) lists what else stands in the way.
+- **Hot rows collapsed on 102 workers.** [Claims](claims.md) remove the fallbacks that caused it, and have run on one machine only. [fleet-time](fleet-time.md) lists what else stands in the way.
 - **The largest costs of correctness:** each write before a `COMMIT` waits for a follower, and each transaction of an ordinary role reads shard 0. [Neither is measured](cost-of-fixes.md) across machines.
 
 ## Tests
@@ -94,7 +94,6 @@ The repair after an abandonment had lost data in each of the eight independent r
 
 - The uniform mix costs 79 to 86 µs against the target of 70, after [batched replies](client-replies.md). Point plans on workers, flat requests and merged
   log entries are not built, because one replica gained only 6%. Untried: a post-link optimizer, batched replies for TLS clients, and sending a routine's statements together.
-- With thousands of clients, a stall of over 4 s, or one error of an interactive speculation, can [collapse the hot rows](production-fleet.md).
 - Flushes and compactions avoid the cores of busy loops. That is not measured with a backlog of compactions, or with cold data.
 - Core binding has no switch, and only a bound loop itself can release its core.
 - Light load is unchanged. Paced syncs and a late third replica [gained at most 7%](cores-follow-load.md). One loop per process gains 23%, but

@@ -11,4 +11,4 @@ Interactive ones with `speculative_increments` are unchanged.
 
 **Cost:** one rerun for each thread and statement that turns out to read after its increment of a hot row.
 
-**Tests:** `HiddenSpeculation.FirstCallOnACoordinatorSharesTheLock` and `WrongFirstGuessCausesOneRerun`. `test_first_increment_of_a_coordinator_queues_for_hot_row` is the expected failure.
+**Tests:** `HiddenSpeculation.FirstCallOnACoordinatorSharesTheLock` and `WrongFirstGuessCausesOneRerun`. [Claims](../claims.md) fixed the interactive form: `test_first_increment_of_a_coordinator_shares_the_lock`.

@@ -8,6 +8,8 @@
 
 **Fix:** If all values are constants or parameters, a request first tests them against `NOT NULL` and the checks that use only those columns. No version of the row can pass those.
 
+A [speculative increment](../claims.md) tests the row of its snapshot too.
+
 **Open:** Any other `UPDATE` still waits (`test_check_violation_ignores_row_lock[computed]`). By reasoning, PostgreSQL's order would fail a withdrawal on the old balance while a deposit commits,
 and a scan before the lock [can return an outdated version](../early-release-stays.md).
 

@@ -17,4 +17,11 @@ inline SqlError make_speculative_lock_error() {
       .with_cause(ErrorCause::kSpeculativeLock);
 }
 
+// The client gets this error only if its connection is closing. See SessionClient::try_hold_cycle.
+inline SqlError make_rerun_error() {
+  return SqlError(SqlState::kSerializationFailure,
+                  "could not serialize access: the transaction must run again")
+      .with_cause(ErrorCause::kRerun);
+}
+
 }  // namespace tessera

@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/speculative_lock_error.h"
 #include "common/sql_error.h"
 #include "runtime/event_loop.h"
 #include "runtime/socket_address.h"
@@ -28,13 +29,6 @@ using WireValue = std::optional<std::string_view>;
 inline SqlError make_idle_timeout_error() {
   return {SqlState::kIdleInTransactionSessionTimeout,
           "terminating connection due to idle-in-transaction timeout"};
-}
-
-// The client gets this error only if its connection is closing. See SessionClient::try_hold_cycle.
-inline SqlError make_rerun_error() {
-  return SqlError(SqlState::kSerializationFailure,
-                  "could not serialize access: the transaction must run again without speculation")
-      .with_cause(ErrorCause::kRerun);
 }
 
 // One field of RowDescription.

@@ -58,7 +58,7 @@ class DistributedTransaction : public StatementDriver {
   // id. Each later write has that number, by which change feeds find the definitions of its time.
   virtual uint32_t count_definition_change() = 0;
 
-  // Lets the current statement increment a hot row speculatively. It requires READ COMMITTED, and
+  // Lets the current statement increment its row speculatively. It requires READ COMMITTED, and
   // that there is no savepoint.
   virtual void allow_speculation() = 0;
   // Returns the number of statements that have made a speculative increment.
@@ -66,6 +66,8 @@ class DistributedTransaction : public StatementDriver {
   // Removes those increments, after locking the row of the first one exclusively. It is a statement
   // of its own. The caller must then run those statements again, or abort.
   virtual Task<> withdraw_speculative_increments() = 0;
+  // `listener` is called for each BlockedProbeNotice of the current and all later transactions.
+  virtual void set_blocked_probe_listener(std::function<void()> listener) = 0;
 
   // Ends the transaction, also when it throws.
   virtual Task<> commit_transaction() = 0;

@@ -29,6 +29,8 @@ struct StatementOptions {
   bool allows_clock_snapshots = false;
   // After a deadlock, the transaction runs again and its client gets no error.
   bool has_hidden_increments = false;
+  // For such a rerun, the wall time that ranks it in deadlocks. Otherwise 0.
+  Timestamp first_run_time = 0;
 };
 
 // What a statement sees: the commits up to `timestamp`, and its own transaction's writes before

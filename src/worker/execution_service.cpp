@@ -247,7 +247,7 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     case proto::ExecuteRequest::kWatchTransaction:
       co_return co_await watch_transaction(context);
     case proto::ExecuteRequest::kWithdrawIncrements:
-      co_return co_await execution.get_speculative_writer().withdraw_increments();
+      co_return co_await withdraw_increments(context, execution.get_locker());
     case proto::ExecuteRequest::kTrackChanges:
       co_return start_change_tracking(context);
     case proto::ExecuteRequest::kTakeChangedKeys:
@@ -334,7 +334,7 @@ Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& resp
   response.set_requests_receipts(stream.execution.get_provisional_reader().requests_receipts());
   response.set_accepts_receipts(stream.execution.get_provisional_reader().accepts_receipts());
   response.set_holds_hot_lock(stream.execution.get_locker().has_hot_lock());
-  response.set_is_speculative(stream.execution.get_speculative_writer().has_incremented());
+  response.set_is_speculative(stream.execution.get_increment_writer().has_speculated());
   stream.execution.get_validator().report_reads(response);
   response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
   if (response.holds_hot_lock() || context.request.locking().holds_hot_lock())

@@ -197,8 +197,8 @@ class PortalRun {
 
   [[nodiscard]] bool depends_on_increment_order() const {
     // The portal of a CALL only returns the output parameters.
-    return !is_locked_write_ && is_user_statement() && speculation_.has_candidates() &&
-           !get_compiled().call;
+    return (!is_locked_write_ || speculation_.has_unmatched_write()) && is_user_statement() &&
+           speculation_.has_candidates() && !get_compiled().call;
   }
 
   // The first query fixes the transaction's snapshot even if it reads no shard.
@@ -281,12 +281,13 @@ class PortalRun {
       speculation_.record_results(get_compiled().plan, portal_.parameters, batch);
   }
 
-  // Returns false for a write that has matched no row after a possible speculative increment. No
-  // lock protects the absence of that row.
+  // Returns false for a write that has matched no row, and needs the exclusive locks at once.
   bool try_record_locked_write() {
     if (!is_locked_write_) return true;
-    if (portal_.execution->get_affected_row_count() == 0) return !speculation_.has_candidates();
-    speculation_.record_locked_write(*get_compiled().plan);
+    if (portal_.execution->get_affected_row_count() == 0)
+      return speculation_.try_defer_unmatched_write();
+    speculation_.record_locked_write(*get_compiled().plan,
+                                     /*is_nested=*/session_.statement->depth > 0);
     return true;
   }
 

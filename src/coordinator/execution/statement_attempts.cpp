@@ -71,7 +71,6 @@ Task<> StatementAttempts::undo_attempt(const SqlError& error, bool has_returned_
   TransactionSpeculation& speculation = session_.transaction.get_speculation();
   if (has_visible_effect || !try_count_failure(error) ||
       !co_await driver.try_undo_statement(savepoint_id_, reason)) {
-    if (error.sqlstate == SqlState::kDeadlockDetected) speculation.record_deadlock();
     throw SqlError(error);
   }
   if (error.cause == ErrorCause::kBlockedRevalidation)

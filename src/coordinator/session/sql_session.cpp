@@ -850,9 +850,7 @@ bool SqlSession::try_undo_cycle(const SqlError& error) {
   get_counter("speculation_reruns_total", "Runs that followed an aborted speculation.").Increment();
   group_executions_.clear();
   ungrouped_count_ = 0;
-  const bool is_hidden_rerun = speculation.allows_hidden_rerun();
-  block_.abort_transaction(/*keeps_modes=*/false);
-  if (is_hidden_rerun) speculation.begin_hidden_rerun();
+  speculation.begin_rerun(error, [this] { block_.abort_transaction(/*keeps_modes=*/false); });
   context_.sequence_values.current_values = initial_sequence_values_;
   context_.sequence_values.last_oid = initial_sequence_oid_;
   return true;
@@ -860,9 +858,7 @@ bool SqlSession::try_undo_cycle(const SqlError& error) {
 
 BlockStatus SqlSession::enter_idle_state() {
   if (block_.get_status() == BlockStatus::kIdle) {
-    const SettingValues& values = context_.settings.get_values();
-    context_.transaction.get_speculation().begin_non_interactive(values.get_statement_timeout(),
-                                                                 values.lock_timeout);
+    context_.transaction.get_speculation().begin_non_interactive();
     initial_sequence_values_ = context_.sequence_values.current_values;
     initial_sequence_oid_ = context_.sequence_values.last_oid;
   } else if (context_.transaction.has_started() && context_.cursors.is_empty() &&

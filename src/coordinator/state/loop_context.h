@@ -8,7 +8,6 @@
 
 #include "coordinator/coordinator.h"
 #include "coordinator/execution/plan_cache.h"
-#include "coordinator/execution/speculation/speculation_policy.h"
 #include "coordinator/introspection/monitoring/statement_recorder.h"
 #include "coordinator/introspection/monitoring/transaction_history.h"
 #include "coordinator/routines/sequences/sequence_state.h"
@@ -118,7 +117,6 @@ struct LoopContext {
   // The calls of start_retired_state_removal whose removal has not ended.
   uint64_t sequence_removal_request_count = 0;
   RowEncoder row_encoder{};
-  SpeculationPolicy speculation_policy{};
   SequenceRanges sequence_ranges{};
   // By table OID, the transactions that have announced ACCESS EXCLUSIVE: see AccessShareLocks.
   std::map<uint32_t, std::set<TransactionId>> lock_announcements{};

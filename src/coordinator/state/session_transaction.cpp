@@ -62,7 +62,9 @@ SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& setti
       settings_(settings),
       services_(services),
       client_(client),
-      transaction_(loop.transaction_driver->create_transaction()) {}
+      transaction_(loop.transaction_driver->create_transaction()) {
+  transaction_->set_blocked_probe_listener([this] { speculation_.yield_to_probe(); });
+}
 
 uint64_t SessionTransaction::get_required_confirmation_number() const {
   const uint64_t read_count = client_.get_read_count();
@@ -132,7 +134,7 @@ void SessionTransaction::begin_statement_without_waits() {
 void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel level,
                                          Duration lock_timeout) {
   throw_if_canceled();
-  speculation_.throw_if_window_expired();
+  speculation_.throw_if_yielding();
   has_started_ = true;
   settings_.mark_query_started();
   transaction_->begin_statement(
@@ -143,7 +145,8 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
        .subtransaction_id = subtransaction_id_,
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit,
        .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots,
-       .has_hidden_increments = speculation_.has_hidden_increments()});
+       .has_hidden_increments = speculation_.has_hidden_increments(),
+       .first_run_time = speculation_.get_first_run_time()});
 }
 
 void SessionTransaction::resume_statement(const StatementRecord& state) {

@@ -155,7 +155,7 @@ class SessionTransaction {
   SessionServices& services_;
   SessionClient& client_;
   std::unique_ptr<DistributedTransaction> transaction_;
-  TransactionSpeculation speculation_{*this, loop_.speculation_policy, client_, loop_.event_loop};
+  TransactionSpeculation speculation_{*this, client_, loop_.event_loop};
   // Not null while run_plan_separately runs.
   std::unique_ptr<DistributedTransaction> separate_transaction_;
   bool has_started_ = false;

@@ -99,7 +99,7 @@ class OperatorFactory {
     return create_locked_input(lock);
   }
   OperatorPtr operator()(const UpdateNode& update) {
-    if (update.escrow) {
+    if (update.escrow || (update.speculation && context_.access->can_speculate())) {
       return add_returning(update.returning,
                            create_increment_operator(update, get_scan(), create_input(), context_));
     }
@@ -107,9 +107,6 @@ class OperatorFactory {
         update, *get_scan().relation,
         create_update_lock_operator(get_scan(), update, create_input(), context_), context_);
     if (update.returns_old_row) return write;
-    if (update.speculation && context_.access->can_speculate()) {
-      write = create_speculative_update_operator(update, get_scan(), std::move(write), context_);
-    }
     return add_returning(update.returning, std::move(write));
   }
   OperatorPtr operator()(const DeleteNode& deletion) {

@@ -132,13 +132,8 @@ OperatorPtr create_merge_actions_operator(const PlanNode& node, OperatorPtr inpu
 OperatorPtr create_relocate_operator(const PlanNode& node, OperatorPtr input,
                                      ExecutionContext& context);
 
-// speculative_update_operator.cpp. For a `node` with `speculation`. It runs `exclusive_update`, the
-// node's update operator, unless the row can be incremented speculatively.
-OperatorPtr create_speculative_update_operator(const UpdateNode& node, const ScanNode& scan,
-                                               OperatorPtr exclusive_update,
-                                               ExecutionContext& context);
-// increment_operator.cpp. Like an update operator, for a `node` with `escrow`, except that the
-// input is `scan` itself and the escrow columns of the output are unspecified.
+// increment_operator.cpp. Like an update operator, for a `node` with `escrow` or `speculation`,
+// except that the input is `scan` itself and the incremented columns of the output are unspecified.
 OperatorPtr create_increment_operator(const UpdateNode& node, const ScanNode& scan,
                                       OperatorPtr input, ExecutionContext& context);
 

@@ -131,13 +131,13 @@ struct EscrowOutcomes {
 
 enum class IncrementAction : uint8_t {
   kApply,
-  // Decide again when another pending increment has ended. Requires that the outcomes differ.
+  // The result depends on which of the pending increments commit.
   kWait,
+  // The current row does not pass the filter, or does not exist.
+  kSkip,
+  // The row needs lock_row and write_row, which is correct for every row.
   kLockExclusively,
 };
-
-// Sets the increment if it returns kApply. It can modify the outcomes, and throw SqlError.
-using IncrementCallback = absl::FunctionRef<IncrementAction(EscrowOutcomes&, Increment&)>;
 
 // A superset of some columns: indexes that differ by 64 share a bit.
 using ColumnMask = uint64_t;
@@ -154,9 +154,24 @@ struct SpeculationClaim {
   Increment upper_margin{};
 };
 
-// Returns true, and sets the increment and the claim, if every outcome gives the same successful
-// result. It can modify the outcomes.
-using SpeculationCallback = absl::FunctionRef<bool(EscrowOutcomes&, Increment&, SpeculationClaim&)>;
+// Sets the increment and the claim if it returns kApply. It can modify the outcomes, and throw
+// SqlError.
+using IncrementCallback =
+    absl::FunctionRef<IncrementAction(EscrowOutcomes&, Increment&, SpeculationClaim&)>;
+
+struct IncrementedRow {
+  ShardId shard_id = 0;
+  RelationId relation_id = 0;
+  std::string_view key;
+  // These two pad a row that was stored before ADD COLUMN.
+  const Row& missing_values;
+  size_t column_count = 0;
+  // The columns are no escrow columns, so the increment leaves a claim and can be withdrawn.
+  bool is_speculative = false;
+  // A cursor has returned the row. Otherwise the increment is speculative, and has an effect only
+  // if it applies without a lock wait.
+  bool is_scanned = true;
+};
 
 // A worker's side of one ShardRequest: the request's shards, as its transaction sees them. Only one
 // operation may be in progress at a time. All of them throw SqlError.
@@ -256,22 +271,16 @@ class ShardAccess {
   virtual void accept_provisional_versions(const ProvisionalUpdate& /*update*/) {}
   // Waits until the versions that lock_row has returned are committed. Throws 40001 if one is not.
   virtual Task<> confirm_provisional_versions() { co_return; }
-  // Increments a row that a cursor returned, under a lock that only other increments share. Returns
-  // false if the row needs lock_row and write_row instead, which is correct for every row.
-  virtual Task<bool> increment_row(ShardId /*shard_id*/, RelationId /*relation_id*/,
-                                   std::string_view /*key*/, const Row& /*missing_values*/,
-                                   IncrementCallback /*decide_increment*/) {
-    co_return false;
+  // Increments the row under a lock that only other increments share. Only kApply has an effect,
+  // and only a row without `is_scanned` gives kWait.
+  virtual Task<IncrementAction> increment_row(const IncrementedRow& /*row*/,
+                                              IncrementCallback /*decide_increment*/) {
+    co_return IncrementAction::kLockExclusively;
   }
-  // False implies that try_speculative_increment would return false for every key.
+  // Whether the request may set IncrementedRow::is_speculative. It then has one shard.
   [[nodiscard]] virtual bool can_speculate() { return false; }
-  // Increments a hot row of the request's relation and only shard under the escrow lock. It uses no
-  // snapshot. Returns false, without an effect, if the statement must run in the ordinary way.
-  virtual Task<bool> try_speculative_increment(std::string_view /*key*/,
-                                               const Row& /*missing_values*/,
-                                               SpeculationCallback /*decide_increment*/) {
-    co_return false;
-  }
+  // Whether a cursor can have missed versions at or below the snapshot.
+  [[nodiscard]] virtual bool scans_outdated_versions() const { return false; }
   // Locks `key` and stores `value`, or deletes the row if it is empty, whether or not a row exists.
   virtual Task<> overwrite_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                                std::optional<std::string> value) = 0;

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <memory>
 
 #include "transaction/distributed_transaction.h"
@@ -157,6 +158,8 @@ struct DriverSession {
   std::span<const LockToken> lock_tokens;
   // Null until the first abort or group member.
   std::shared_ptr<PendingAborts> pending_aborts;
+  // Can be empty.
+  std::function<void()> blocked_probe_listener{};
 
   const std::shared_ptr<PendingAborts>& open_pending_aborts() {
     if (!pending_aborts) pending_aborts = std::make_shared<PendingAborts>();

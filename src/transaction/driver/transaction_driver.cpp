@@ -275,6 +275,10 @@ class DriverTransaction final : public DistributedTransaction {
     return session_.transaction.speculative_shard_ids.size();
   }
 
+  void set_blocked_probe_listener(std::function<void()> listener) override {
+    session_.blocked_probe_listener = std::move(listener);
+  }
+
   // All shards withdraw at once. Otherwise two transactions that share two rows would deadlock.
   Task<> withdraw_speculative_increments() override {
     const auto shard_ids = std::exchange(session_.transaction.speculative_shard_ids, {});
@@ -651,6 +655,12 @@ class LoopTransactionDriver final : public TransactionDriver {
           if (holder == session_index_.end()) return;
           holder->second->transaction.needs_receipts = true;
           holder->second->transaction.add_receipt_shard(request.shard_id());
+        });
+    rpc_node.register_handler<proto::BlockedProbeNotice>(
+        [this](const proto::BlockedProbeNotice& notice, RpcCaller /*caller*/) {
+          const auto holder = session_index_.find(notice.transaction_id());
+          if (holder != session_index_.end() && holder->second->blocked_probe_listener)
+            holder->second->blocked_probe_listener();
         });
     register_abort_notice_handler(context_, [this](TransactionId id) {
       const auto target = session_index_.find(id);

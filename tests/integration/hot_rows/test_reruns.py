@@ -11,8 +11,6 @@ from harness.wire_client import SYNC, SqlError, encode_query, encode_statement, 
 
 CLIENT_COUNT = 8
 RERUN_TIMEOUT_SECONDS = 60
-# After a rerun, an event loop speculates again once it has seen this many plain increments.
-WARM_UP_COUNT = 16
 INCREMENT = "UPDATE counters SET total = total + 1 WHERE id = 1"
 
 pytestmark = pytest.mark.cluster_options(shards=16, memory_mib=1024, cache_mib=None)
@@ -45,12 +43,12 @@ def start_increments(cluster):
 
 
 def repeat_until_reruns(cluster, clients, run_scenario, rerun_count):
-    """Repeats `run_scenario`, because timing decides whether a transaction speculates."""
+    """Repeats `run_scenario`, and makes `clients` speculate again before each repetition."""
     deadline = time.monotonic() + RERUN_TIMEOUT_SECONDS
     expected_count = cluster.read_metric("coordinator-1", "speculation_reruns_total") + rerun_count
     while cluster.read_metric("coordinator-1", "speculation_reruns_total") < expected_count:
         assert time.monotonic() < deadline, f"fewer than rerun_count={rerun_count} reruns"
-        for client in clients * WARM_UP_COUNT:
+        for client in clients:
             client.run_query("CALL increment_counter()")
         run_scenario()
 
@@ -59,29 +57,30 @@ def update_job(job_id):
     return f"UPDATE jobs SET state = 'done' WHERE id = {job_id}"
 
 
-def test_rerun_after_a_lock_wait_speculates_again(cluster, connection):
+def test_rerun_for_a_lock_probe_speculates_again(cluster, connection):
     """A run with exclusive locks is never repeated, so a second rerun follows a speculative one."""
-    blocker = cluster.open_wire_connection()
+    blocker, prober = (cluster.open_wire_connection() for _ in range(2))
     statements = ["CALL increment_counter()", update_job(1)]
 
     def count_reruns():
         return cluster.read_metric("coordinator-1", "speculation_reruns_total")
 
-    def has_two_reruns(request):
-        blocker.run_query(f"BEGIN; {update_job(1)}")
-        initial_count = count_reruns()
-        future = start_thread(connection.exchange_messages, request)
-        deadline = time.monotonic() + 5
-        while count_reruns() < initial_count + 2 and time.monotonic() < deadline:
-            time.sleep(0.05)
-        blocker.run_query("ROLLBACK")
-        extract_rows(future.result())
-        return count_reruns() >= initial_count + 2
+    def has_reruns_after_probe(expected_count):
+        try:
+            prober.run_query("SELECT id FROM counters FOR UPDATE SKIP LOCKED")
+        except SqlError as error:
+            assert "40001" in str(error)
+        return count_reruns() >= expected_count
 
     for request in [encode_query("; ".join(statements)),
                     b"".join(map(encode_statement, statements)) + SYNC]:
-        # Timing decides whether the row is hot when the first run starts.
-        wait_until(lambda request=request: has_two_reruns(request), RERUN_TIMEOUT_SECONDS)
+        blocker.run_query(f"BEGIN; {update_job(1)}")
+        expected_count = count_reruns() + 2
+        future = start_thread(connection.exchange_messages, request)
+        wait_until(lambda count=expected_count: has_reruns_after_probe(count),
+                   RERUN_TIMEOUT_SECONDS)
+        blocker.run_query("ROLLBACK")
+        extract_rows(future.result())
 
 
 def test_deferred_constraint_causes_no_error(cluster, connection):
@@ -123,29 +122,30 @@ def test_indirect_reads_have_the_mutex(cluster, connection):
 
 
 @pytest.mark.parametrize("loop_body", ["NULL", update_job(2)], ids=["computation", "writes"])
-def test_skip_locked_skips_the_row_of_a_long_transaction(cluster, connection, loop_body):
+def test_skip_locked_gets_the_row_of_a_long_transaction(cluster, connection, loop_body):
     consumer = cluster.open_wire_connection()
+    initial_count = cluster.read_metric("coordinator-1", "speculation_reruns_total")
 
-    def skip_locked_job():
-        future = start_thread(connection.run_query, f"""
-            DO $$ BEGIN
-                CALL increment_counter(); {update_job(1)}; LOOP {loop_body}; END LOOP;
-            END $$""")
-        try:
-            while consumer.run_query("SELECT id FROM jobs WHERE id = 1 FOR UPDATE SKIP LOCKED"):
-                assert not future.done(), future.exception()
-        finally:
-            consumer.run_query(f"SELECT pg_cancel_backend({connection.process_id})")
-        with pytest.raises(SqlError, match="57014"):
-            future.result()
+    def has_rerun_after_probe():
+        assert consumer.run_query(
+            "SELECT id FROM jobs WHERE id = 1 FOR UPDATE SKIP LOCKED") == [("1",)]
+        return cluster.read_metric("coordinator-1", "speculation_reruns_total") > initial_count
 
-    repeat_until_reruns(cluster, [connection], skip_locked_job, rerun_count=1)
+    future = start_thread(connection.run_query, f"""
+        DO $$ BEGIN
+            CALL increment_counter(); {update_job(1)}; LOOP {loop_body}; END LOOP;
+        END $$""")
+    try:
+        wait_until(has_rerun_after_probe, RERUN_TIMEOUT_SECONDS)
+    finally:
+        consumer.run_query(f"SELECT pg_cancel_backend({connection.process_id})")
+    with pytest.raises(SqlError, match="57014"):
+        future.result()
 
 
 def test_mutex_prevents_the_deadlock_of_another_transaction(cluster, connection):
     """The cycle needs two transactions that are past the increment at once."""
     second, interactive, blocker = (cluster.open_wire_connection() for _ in range(3))
-    # Updates of several rows of one table would disable the speculation for 20,000 transactions.
     for index in range(4):
         connection.run_query(f"""
             CREATE TABLE flags_{index} (id int PRIMARY KEY, is_set bool);

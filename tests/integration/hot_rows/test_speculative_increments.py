@@ -11,7 +11,7 @@ from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 import psycopg
 import pytest
 
-from harness.promises import check_promise, known_bug
+from harness.promises import check_promise
 
 CLIENT_COUNT = 12
 TRANSACTION_COUNT_PER_CLIENT = 150
@@ -80,11 +80,9 @@ def increment_total(session):
 
 @pytest.mark.parametrize("has_early_readers", [True, False])
 def test_increment_is_a_mutex(cluster, has_early_readers):
-    """`increment_total` reads after a locked write, which by design stops the speculation of its
-    coordinator thread for 20,000 transactions. Early readers can thus prevent any shared lock."""
     workload = HotRowWorkload(cluster, "int", 0, has_early_readers)
     workload.run_clients("UPDATE items SET counter = counter + 1 WHERE id = 1", increment_total)
-    assert workload.has_shared_lock or has_early_readers
+    assert workload.has_shared_lock
     numbers = workload.session.run_query("SELECT number FROM sales WHERE number > 0 ORDER BY 1")
     assert numbers and numbers == [(number + 1,) for number in range(len(numbers))]
 
@@ -122,24 +120,14 @@ def test_sell_out_stops_at_zero(cluster):
 
 def start_speculative_transactions(cluster, increment, preceding_statement=""):
     """Returns two sessions whose open transactions have run `increment` speculatively."""
-    observer, holder, *contenders = cluster.open_sessions(8)
     sessions = cluster.open_sessions(2)
-    for session in [*contenders, *sessions]:
-        session.run_query(f"BEGIN; {increment}; COMMIT;" * 16)
-    holder.run_query(f"BEGIN; {increment}")
-    query = f"BEGIN; {increment}; COMMIT"
-    futures = [session.start_waiting_query(query, observer) for session in contenders]
-    query = f"BEGIN; {preceding_statement}; {increment}"
-    futures += [session.start_waiting_query(query, observer) for session in sessions]
-    holder.run_query("COMMIT")
-    assert {future.result(timeout=30).sqlstate for future in futures} == {None}
+    for session in sessions:
+        session.run_query(f"BEGIN; {preceding_statement}; {increment}")
     return sessions
 
 
-@known_bug
 @pytest.mark.cluster_options(threads=1)
-def test_first_increment_of_a_coordinator_queues_for_hot_row(cluster):
-    """With hundreds of coordinator threads, these requests stall the row for many seconds."""
+def test_first_increment_of_a_coordinator_shares_the_lock(cluster):
     increment = "UPDATE items SET counter = counter + 1 WHERE id = 1"
     observer = HotRowWorkload(cluster, "int", 0).session
     session = cluster.open_session(1)

@@ -303,7 +303,8 @@ def test_duplicate_insert_ignores_row_lock(check_last_result):
     ("quantity = -1", "23514"),
     ("id = NULL", "23502"),
     ("quantity = NULL", "55P03"),
-    pytest.param("quantity = quantity - 2", "23514", marks=known_bug, id="computed"),
+    ("quantity = quantity - 2", "23514"),
+    pytest.param("quantity = quantity * 2 - 3", "23514", marks=known_bug, id="computed"),
 ])
 def test_check_violation_ignores_row_lock(check_last_result, assignment, expected):
     check_last_result(

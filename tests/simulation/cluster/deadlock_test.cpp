@@ -30,7 +30,7 @@ class LockChain {
   }
 
   static std::string make_update(size_t id) {
-    return fmt::format("UPDATE counters SET value = value + 1 WHERE id = {}", id);
+    return fmt::format("UPDATE counters SET value = abs(value) + 1 WHERE id = {}", id);
   }
   void execute_query(int index, const std::string& text) {
     cluster_.simulator.run_task(clients_[index]->get_loop(),

@@ -134,11 +134,34 @@ TEST_F(Escrow, AmbiguousIncrementProceedsWhileOthersAreStillPending) {
   SqlClient& second = begin_with(make_increment("-3"));
   ASSERT_EQ(run_query(make_increment("-4")), kWaits);
   const Reply reply = last_reply_;
-  EXPECT_EQ(run_query(make_increment("-1")), "");
+  EXPECT_EQ(run_query(make_increment("-1")), kWaits);
+  const Reply later_reply = last_reply_;
   run_query(first, "ROLLBACK");
   EXPECT_EQ(poll_reply(reply), "");
+  EXPECT_EQ(poll_reply(later_reply), "");
   run_query(second, "COMMIT");
   EXPECT_EQ(read_amount(), "2");
+}
+
+TEST_F(Escrow, IncrementsBehindAChangeOfAnotherColumnShareTheLock) {
+  create_stock("int", "10");
+  SqlClient& writer = begin_with("UPDATE stock SET label = 'bb'");
+  std::vector<Reply> replies;
+  for (const char* filter : {"id = 1", "label = 'a'", "label >= 'a'"}) {
+    EXPECT_EQ(run_query(fmt::format("BEGIN; UPDATE stock SET amount = amount + length(label) "
+                                    "WHERE {} RETURNING label",
+                                    filter)),
+              kWaits);
+    replies.push_back(last_reply_);
+  }
+  EXPECT_EQ(run_query("UPDATE stock SET amount = amount + length(label)"), kWaits);
+  const Reply committed_reply = last_reply_;
+  run_query(writer, "COMMIT");
+  EXPECT_EQ(poll_reply(replies[0]), "bb");
+  EXPECT_EQ(poll_reply(replies[1]), "");
+  EXPECT_EQ(poll_reply(replies[2]), "bb");
+  EXPECT_EQ(poll_reply(committed_reply), "");
+  EXPECT_EQ(read_amount(), "12");
 }
 
 TEST_F(Escrow, AbortedIncrementLeavesNoTraceInTheScaleOfANumeric) {
@@ -254,7 +277,9 @@ TEST_F(Escrow, RepeatableReadAddsItsIncrementsToItsSnapshot) {
 TEST_F(Escrow, PreparedIncrementSurvivesARestartOfItsPrimary) {
   const auto& account = cluster_.accounts[0];
   const auto& home_account = cluster_.find_remote_account(account);
-  ASSERT_EQ(run_query("ALTER TABLE accounts ALTER balance SET (escrow = true)"), "");
+  ASSERT_EQ(run_query("ALTER TABLE accounts DROP CONSTRAINT exclusive_balance, "
+                      "ALTER balance SET (escrow = true)"),
+            "");
   SqlClient& client = begin_with(make_deposit(home_account) + make_deposit(account));
   SimulatedProcess& coordinator = cluster_.coordinators[0].process;
   cluster_.intercept_request<proto::FinishRequest>([&] {
@@ -300,7 +325,9 @@ TEST(EscrowChunks, IncrementInALaterChunkCommitsAboveTheIncrementsBeforeIt) {
            std::ranges::count(account.followers, other.primary) == 0;
   });
   ASSERT_NE(home, cluster.accounts.end());
-  ASSERT_EQ(cluster.run_with_retries("ALTER TABLE accounts ALTER balance SET (escrow = true)"), "");
+  ASSERT_EQ(cluster.run_with_retries("ALTER TABLE accounts DROP CONSTRAINT exclusive_balance, "
+                                     "ALTER balance SET (escrow = true)"),
+            "");
   account.primary->shift_wall_clock(60s);
   std::string statements = "BEGIN;" + make_deposit(*home);
   for (const Account& other : cluster.accounts) {

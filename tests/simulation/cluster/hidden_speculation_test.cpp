@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "simulation/cluster/exclusive_increment_count.h"
 #include "simulation/cluster/faulted_workload.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/messages.pb.h"
@@ -17,7 +18,6 @@ class HiddenSpeculation : public testing::Test {
   using Reply = ScenarioCluster::Reply;
 
   static constexpr char kSale[] = "UPDATE stock SET sold = sold + 1 WHERE id = 1;";
-  // Shorter than kHiddenWindowTimeout.
   static constexpr Duration kShortDuration = 60ms;
 
   // The routines run `step` after the sale if their argument is true.
@@ -35,24 +35,12 @@ class HiddenSpeculation : public testing::Test {
             body + "CREATE OR REPLACE FUNCTION sell_item(has_step bool) RETURNS void " + body),
         "");
   }
-  // Makes the row hot, and lets the increment in `text` speculate.
-  void warm_up(const std::string& text) {
-    std::vector<SqlClient*> clients(8);
-    for (SqlClient*& client : clients) client = &open_client(cluster_);
-    std::vector<Reply> replies(clients.size());
-    for (int round = 0; round < 8; ++round) {
-      for (size_t index = 0; index < clients.size(); ++index)
-        replies[index] = ScenarioCluster::start_query(*clients[index], text);
-      for (const Reply& reply : replies) ASSERT_EQ(cluster_.wait_for_reply(reply), "");
-    }
-  }
   Reply start_and_settle(SqlClient& client, const std::string& text) {
     Reply reply = ScenarioCluster::start_query(client, text);
     cluster_.simulator.run_for(kShortDuration);
     return reply;
   }
-  // Returns the number of sales since warm_up.
-  std::string count_sales() { return cluster_.run_with_retries("SELECT sold - 64 FROM stock"); }
+  std::string count_sales() { return cluster_.run_with_retries("SELECT sold FROM stock"); }
   // Returns the reply to `text`, which waits for the blocker after its sale.
   Reply start_blocked_sale(const std::string& text) {
     EXPECT_EQ(cluster_.run_query(blocker_, "BEGIN; UPDATE accounts SET note = 'a' WHERE id = 1"),
@@ -78,7 +66,6 @@ TEST_F(HiddenSpeculation, EachFormSharesTheLock) {
   for (const auto& [sale, blocked_sale] : sales_and_blocked_sales) {
     SCOPED_TRACE(sale);
     create_routines(blocked_step_);
-    warm_up(sale);
     const Reply reply = start_blocked_sale(blocked_sale);
     EXPECT_EQ(*start_and_settle(other_, sale), "");
     cluster_.run_query(blocker_, "ROLLBACK");
@@ -90,7 +77,6 @@ TEST_F(HiddenSpeculation, EachFormSharesTheLock) {
 
 TEST_F(HiddenSpeculation, FirstCallOnACoordinatorSharesTheLock) {
   create_routines(blocked_step_);
-  warm_up("CALL sell(false)");
   const Reply reply = start_blocked_sale("CALL sell(true)");
   EXPECT_EQ(*start_and_settle(open_client(cluster_, 1), "CALL sell(false)"), "");
   cluster_.run_query(blocker_, "ROLLBACK");
@@ -100,7 +86,6 @@ TEST_F(HiddenSpeculation, FirstCallOnACoordinatorSharesTheLock) {
 
 TEST_F(HiddenSpeculation, WrongFirstGuessCausesOneRerun) {
   create_routines("PERFORM count(*) FROM bookings");
-  warm_up("CALL sell(false)");
   SqlClient& client = open_client(cluster_, 1);
   for (int index = 0; index < 3; ++index)
     EXPECT_EQ(cluster_.run_query(client, "CALL sell(true)"), "");
@@ -115,7 +100,6 @@ TEST_F(HiddenSpeculation, StepThatCanObserveTheOrderCausesOneRerun) {
         "BEGIN NULL; EXCEPTION WHEN OTHERS THEN NULL; END", "SET work_mem = '8MB'"}) {
     SCOPED_TRACE(step);
     create_routines(step);
-    warm_up("CALL sell(false)");
     SqlClient& client = open_client(cluster_);
     EXPECT_EQ(cluster_.run_query(client, "CALL sell(true)"), "");
     EXPECT_EQ(client.get_rerun_count(), 1);
@@ -131,17 +115,16 @@ TEST_F(HiddenSpeculation, CompiledClockReadingCausesOneRerun) {
     create_routines(step);
     SqlClient& client = open_client(cluster_);
     ASSERT_EQ(cluster_.run_query(client, "CALL sell(true)"), "");
-    warm_up("CALL sell(false)");
+    ASSERT_EQ(cluster_.run_query(client, "CALL sell(false)"), "");
     const auto rerun_count = client.get_rerun_count();
     EXPECT_EQ(cluster_.run_query(client, "CALL sell(true)"), "");
     EXPECT_EQ(client.get_rerun_count(), rerun_count + 1);
-    EXPECT_EQ(count_sales(), "2");
+    EXPECT_EQ(count_sales(), "3");
   }
 }
 
 TEST_F(HiddenSpeculation, OpenBlockHasTheExclusiveLock) {
   create_routines("NULL");
-  warm_up("CALL sell(false)");
   EXPECT_EQ(cluster_.run_query(client_, "BEGIN; CALL sell(false)"), "");
   EXPECT_EQ(client_.get_rerun_count(), 1);
   const Reply reply = start_and_settle(other_, "CALL sell(false)");
@@ -153,7 +136,6 @@ TEST_F(HiddenSpeculation, OpenBlockHasTheExclusiveLock) {
 
 TEST_F(HiddenSpeculation, LockProbeGetsItsAnswerAfterARerun) {
   create_routines(blocked_step_);
-  warm_up("CALL sell(false)");
   const Reply reply = start_blocked_sale("CALL sell(true)");
   EXPECT_THAT(cluster_.run_query(other_, "SELECT id FROM stock FOR UPDATE NOWAIT"),
               testing::AnyOf("1", "error 55P03"));
@@ -162,46 +144,114 @@ TEST_F(HiddenSpeculation, LockProbeGetsItsAnswerAfterARerun) {
   EXPECT_EQ(count_sales(), "1");
 }
 
-TEST_F(HiddenSpeculation, OneExpiredWindowCausesNoExclusiveLock) {
+TEST_F(HiddenSpeculation, SlowTransactionKeepsItsClaim) {
   create_routines(blocked_step_);
-  warm_up("CALL sell(false)");
   const Reply reply = start_blocked_sale("CALL sell(true)");
-  while (client_.get_rerun_count() == 0)
-    ASSERT_EQ(*start_and_settle(other_, "CALL sell(false)"), "");
+  cluster_.simulator.run_for(10s);
   EXPECT_EQ(*start_and_settle(other_, "CALL sell(false)"), "");
   cluster_.run_query(blocker_, "ROLLBACK");
   EXPECT_EQ(cluster_.wait_for_reply(reply), "");
+  EXPECT_EQ(client_.get_rerun_count(), 0);
 }
 
-TEST_F(HiddenSpeculation, SlowTransactionEndsWithTheExclusiveLock) {
+TEST_F(HiddenSpeculation, TransactionYieldsToThreeLockProbes) {
   create_routines(blocked_step_);
-  warm_up("CALL sell(false)");
   const Reply reply = start_blocked_sale("CALL sell(true)");
-  cluster_.simulator.run_for(500ms);
-  // The row stays hot during the second and third run.
-  warm_up("CALL sell(false)");
-  cluster_.simulator.run_for(5s);
-  EXPECT_EQ(client_.get_rerun_count(), 3);
-  EXPECT_EQ(cluster_.run_query(other_, "SELECT id FROM stock FOR UPDATE NOWAIT"), "error 55P03");
+  for (const char* expected_reply : {"1", "1", "1", "error 40001"}) {
+    EXPECT_EQ(cluster_.run_query(other_, "SELECT id FROM stock FOR UPDATE NOWAIT"), expected_reply);
+    EXPECT_EQ(*start_and_settle(other_, "CALL sell(false)"), "");
+  }
   cluster_.run_query(blocker_, "ROLLBACK");
   EXPECT_EQ(cluster_.wait_for_reply(reply), "");
-  EXPECT_EQ(count_sales(), "65");
+  EXPECT_EQ(client_.get_rerun_count(), 3);
+  EXPECT_EQ(count_sales(), "5");
 }
 
-TEST_F(HiddenSpeculation, ShortStatementTimeoutAllowsOneRerun) {
-  create_routines(blocked_step_);
-  warm_up("CALL sell(false)");
-  ASSERT_EQ(cluster_.run_query(client_, "SET statement_timeout = '800ms'"), "");
-  const Duration start_time = cluster_.simulator.get_elapsed_time();
-  EXPECT_EQ(cluster_.wait_for_reply(start_blocked_sale("CALL sell(true)")), "error 57014");
+TEST_F(HiddenSpeculation, LockProbeDoesNotRepeatATransactionWhoseCommitIsInFlight) {
+  create_routines("NULL");
+  cluster_.intercept_request<proto::CommitRequest>([this] {
+    for (auto& worker : cluster_.workers)
+      cluster_.simulator.block_link(cluster_.coordinators[0].process, worker.process);
+  });
+  const Reply reply = start_and_settle(client_, "CALL sell(false)");
+  const Reply probe_reply =
+      start_and_settle(open_client(cluster_, 1), "SELECT id FROM stock FOR UPDATE NOWAIT");
+  cluster_.simulator.run_for(200ms);
+  EXPECT_EQ(*probe_reply, std::nullopt);
+  cluster_.heal_cluster();
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "");
+  EXPECT_EQ(client_.get_rerun_count(), 0);
+  EXPECT_EQ(count_sales(), "1");
+}
+
+TEST_F(HiddenSpeculation, DeadlockVictimRunsAgainWithItsClaim) {
+  create_routines("UPDATE accounts SET note = 'b' WHERE id = 2; " + blocked_step_);
+  const Reply reply = start_blocked_sale("CALL sell(true)");
+  EXPECT_EQ(cluster_.run_query(blocker_, "UPDATE accounts SET note = 'a' WHERE id = 2"), "");
+  cluster_.simulator.run_for(kShortDuration);
   EXPECT_EQ(client_.get_rerun_count(), 1);
-  EXPECT_THAT(cluster_.simulator.get_elapsed_time() - start_time,
-              testing::AllOf(testing::Ge(800ms), testing::Lt(1350ms)));
+  EXPECT_EQ(*start_and_settle(other_, "CALL sell(false)"), "");
+  cluster_.run_query(blocker_, "COMMIT");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "");
+  EXPECT_EQ(count_sales(), "2");
+}
+
+TEST_F(HiddenSpeculation, DeadlockThatOutlastsEveryRerunIsReported) {
+  create_routines(blocked_step_);
+  ASSERT_EQ(cluster_.run_query(client_, "SELECT count(pg_advisory_lock(1))"), "1");
+  const Reply reply = start_blocked_sale("CALL sell(true)");
+  const Reply lock_reply = start_and_settle(blocker_, "SELECT pg_advisory_lock(1)");
+  cluster_.simulator.run_for(10s);
+  EXPECT_THAT((std::array{*reply, *lock_reply}), testing::Contains("error 40P01"));
+}
+
+TEST_F(HiddenSpeculation, ErrorAfterAnUnmatchedWriteCausesNoRerun) {
+  create_routines(
+      "UPDATE stock SET sold = sold + 1 WHERE id = 2; IF NOT FOUND THEN RAISE 'sold out'; END IF");
+  const ExclusiveIncrementCount exclusive_increments;
+  for (int index = 0; index < 2; ++index)
+    EXPECT_EQ(cluster_.run_query(client_, "CALL sell(true)"), "error P0001");
+  EXPECT_EQ(client_.get_rerun_count(), 0);
+  EXPECT_EQ(exclusive_increments.get_count(), 0);
+}
+
+TEST_F(HiddenSpeculation, WriteOfTheIncrementedRowFindsIt) {
+  create_routines(
+      "UPDATE stock SET sold = sold * 10 WHERE id = 1; IF NOT FOUND THEN RAISE 'no row'; END IF");
+  EXPECT_EQ(cluster_.run_query(client_, "CALL sell(true)"), "");
+  EXPECT_EQ(count_sales(), "10");
+}
+
+TEST_F(HiddenSpeculation, TwoClaimsOnAMutexBothRunAgainExclusively) {
+  for (const char* number : {"(SELECT sold FROM stock)", "nextval('bookings_id_seq')"}) {
+    SCOPED_TRACE(number);
+    create_routines(fmt::format("{}; INSERT INTO bookings VALUES ({})", blocked_step_, number));
+    const int rerun_count = client_.get_rerun_count() + other_.get_rerun_count();
+    const Reply first_reply = start_blocked_sale("CALL sell(true)");
+    const Reply second_reply = start_and_settle(other_, "CALL sell(true)");
+    cluster_.run_query(blocker_, "ROLLBACK");
+    EXPECT_EQ(cluster_.wait_for_reply(first_reply), "");
+    EXPECT_EQ(cluster_.wait_for_reply(second_reply), "");
+    EXPECT_EQ(client_.get_rerun_count() + other_.get_rerun_count(), rerun_count + 2);
+    EXPECT_EQ(cluster_.run_with_retries("SELECT sum(id) FROM bookings"), "3");
+  }
+}
+
+TEST_F(HiddenSpeculation, TimeoutCausesNoRerun) {
+  create_routines(blocked_step_);
+  for (const auto& [setting, expected_reply] :
+       {std::pair("statement_timeout", "error 57014"), {"lock_timeout", "error 55P03"}}) {
+    ASSERT_EQ(cluster_.run_query(client_, fmt::format("RESET ALL; SET {} = '800ms'", setting)), "");
+    const Reply reply = start_blocked_sale("CALL sell(true)");
+    cluster_.simulator.run_for(850ms);
+    EXPECT_EQ(*reply, expected_reply);
+    EXPECT_EQ(client_.get_rerun_count(), 0);
+    cluster_.run_query(blocker_, "ROLLBACK");
+  }
 }
 
 TEST_F(HiddenSpeculation, AbortedRunDoesNotCountTowardStatementTimeout) {
   create_routines("PERFORM count(*) FROM bookings");
-  warm_up("CALL sell(false)");
   ASSERT_EQ(cluster_.run_query(client_, "SET statement_timeout = '300ms'"), "");
   EXPECT_EQ(
       cluster_.run_query(client_, "DO $$ BEGIN PERFORM pg_sleep(0.2); CALL sell(true); END $$"),
@@ -211,7 +261,6 @@ TEST_F(HiddenSpeculation, AbortedRunDoesNotCountTowardStatementTimeout) {
 
 TEST_F(HiddenSpeculation, CancellationBetweenTwoRunsEndsTheCall) {
   create_routines("PERFORM count(*) FROM bookings");
-  warm_up("CALL sell(false)");
   const Reply reply = ScenarioCluster::start_query(client_, "CALL sell(true)");
   ASSERT_TRUE(cluster_.simulator.run_until([this] { return client_.get_rerun_count() == 1; }));
   client_.cancel_statement();
@@ -219,21 +268,11 @@ TEST_F(HiddenSpeculation, CancellationBetweenTwoRunsEndsTheCall) {
   EXPECT_EQ(count_sales(), "0");
 }
 
-TEST_F(HiddenSpeculation, RerunsDoNotPostponeAShortTimeout) {
+TEST_F(HiddenSpeculation, CancelDirectlyAfterALockProbeEndsTheCall) {
   create_routines(blocked_step_);
-  warm_up("CALL sell(false)");
-  EXPECT_EQ(cluster_.run_query(client_, "SET lock_timeout = '1s'"), "");
   const Reply reply = start_blocked_sale("CALL sell(true)");
-  cluster_.simulator.run_for(1600ms);
-  EXPECT_EQ(*reply, "error 55P03");
-  EXPECT_EQ(client_.get_rerun_count(), 1);
-}
-
-TEST_F(HiddenSpeculation, CancelDirectlyAfterTheWindowTimeoutEndsTheCall) {
-  create_routines(blocked_step_);
-  warm_up("CALL sell(false)");
-  const Reply reply = start_blocked_sale("CALL sell(true)");
-  // After the pause, this timer and that of the window expire in one iteration of the event loop.
+  start_and_settle(open_client(cluster_, 1), "SELECT id FROM stock FOR UPDATE NOWAIT");
+  // After the pause, this timer and the probe's notice meet in one iteration of the event loop.
   EventLoop& loop = client_.get_loop();
   loop.start_timer(loop.get_time() + 500ms, [this] { client_.cancel_statement(); });
   cluster_.coordinators[0].process.pause_process();
@@ -243,25 +282,14 @@ TEST_F(HiddenSpeculation, CancelDirectlyAfterTheWindowTimeoutEndsTheCall) {
   EXPECT_EQ(*reply, "error 57014");
 }
 
-TEST_F(HiddenSpeculation, FirstCallOfACoordinatorSharesTheLock) {
-  create_routines(blocked_step_);
-  warm_up("CALL sell(false)");
-  const Reply reply = start_blocked_sale("CALL sell(true)");
-  SqlClient& remote_client = open_client(cluster_, /*coordinator_index=*/1);
-  EXPECT_EQ(cluster_.run_query(remote_client, "CALL sell(false)"), "");
-  EXPECT_EQ(client_.get_rerun_count(), 0);
-}
-
 TEST_F(HiddenSpeculation, CommittedPartOfARoutineDoesNotRunAgain) {
   create_routines(fmt::format("COMMIT; {} PERFORM count(*) FROM bookings", kSale));
-  warm_up("CALL sell(false)");
   EXPECT_EQ(cluster_.run_query(client_, "CALL sell(true)"), "");
   EXPECT_EQ(count_sales(), "2");
 }
 
 TEST_F(HiddenSpeculation, UnknownOutcomeCausesNoRerun) {
   create_routines("NULL");
-  warm_up("CALL sell(false)");
   cluster_.intercept_request<proto::CommitRequest>([this] {
     for (auto& worker : cluster_.workers)
       cluster_.simulator.block_link(worker.process, cluster_.coordinators[0].process);

@@ -29,8 +29,8 @@ ScenarioCluster::ScenarioCluster(const ClusterShape& cluster_shape, uint64_t see
     return simulator.run_task(client.get_loop(), client.execute_with_retries(text));
   };
   execute_query(
-      "CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text) WITH "
-      "(speculative_increments);"
+      "CREATE TABLE accounts (id int PRIMARY KEY, balance int, note text, "
+      "CONSTRAINT exclusive_balance CHECK (balance % 1 = 0)) WITH (speculative_increments);"
       "SELECT create_distributed_table('accounts', 'id');"
       "INSERT INTO accounts SELECT id, 0, '' FROM generate_series(0, 63) AS id");
   const TextRows shards =

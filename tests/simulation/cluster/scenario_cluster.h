@@ -9,7 +9,7 @@
 namespace tessera {
 
 // A cluster for directed scenarios, with the table accounts (id, balance, note). Ids 0 to 63 exist,
-// with balance 0.
+// with balance 0. Its constraint exclusive_balance makes increments take the exclusive lock.
 class ScenarioCluster : public SimulatedCluster {
  public:
   struct Account {

@@ -15,8 +15,7 @@ namespace {
 constexpr int kInitialAvailable = 60;
 constexpr int kNoGuard = -1'000'000;
 constexpr int kHighGuard = 30;
-// The last transactions of each period depend on the lock. That stops the statement from
-// speculating, so each period has a statement of its own.
+// The last transactions of each period depend on the lock.
 constexpr int kPeriodLength = 300;
 constexpr int kDependentCount = 12;
 
@@ -105,12 +104,11 @@ class SpeculationWorkload final : public FaultedWorkload {
     const int change = is_restock ? 40 : -1 - draw_below(8);
     const int min_available = is_restock ? kNoGuard : choice < 28 ? kHighGuard : -change;
     history_.transactions[number] = {.available_change = change, .min_available = min_available};
-    const auto result = co_await run_prepared(
-        client,
-        fmt::format("UPDATE items SET available = available + $1, digits = digits + $2 "
-                    "WHERE id = 0 AND available >= $3 AND id < {} RETURNING price",
-                    1 + number / kPeriodLength),
-        {std::to_string(change), digit, std::to_string(min_available)});
+    const auto result =
+        co_await run_prepared(client,
+                              "UPDATE items SET available = available + $1, digits = digits + $2 "
+                              "WHERE id = 0 AND available >= $3 RETURNING price",
+                              {std::to_string(change), digit, std::to_string(min_available)});
     if (result.rows.empty()) co_return false;
     history_.transactions[number].returned_price = std::stoi(result.rows[0][0]);
     co_return true;

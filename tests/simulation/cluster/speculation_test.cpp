@@ -16,12 +16,15 @@ constexpr char kPreparations[] =
     "PREPARE reprice(int) AS UPDATE stock SET price = price + $1 WHERE id = 1";
 constexpr char kCredit[] = "UPDATE accounts SET balance = balance + 1 WHERE id = 1";
 
-// The table stock (id, available, price), whose row (1, 10, 7) is hot. EXECUTE is order-dependent,
+// The table stock (id, available, price), with the row (1, 10, 7). EXECUTE is order-dependent,
 // so a transaction uses it only as its first statement.
 class Speculation : public testing::Test {
  protected:
-  explicit Speculation(const ClusterShape& shape = {}) : cluster_(shape) {}
-  void create_hot_stock(const std::string& table_options = "WITH (speculative_increments)") {
+  explicit Speculation(const ClusterShape& shape = {}) : cluster_(shape) {
+    EXPECT_EQ(cluster_.run_with_retries("ALTER TABLE accounts DROP CONSTRAINT exclusive_balance"),
+              "");
+  }
+  void create_stock(const std::string& table_options = "WITH (speculative_increments)") {
     ASSERT_EQ(cluster_.run_with_retries(fmt::format(
                   "DROP TABLE IF EXISTS notes, stock;"
                   "CREATE TABLE stock (id int PRIMARY KEY, available int, price int) {};"
@@ -30,28 +33,12 @@ class Speculation : public testing::Test {
                   "INSERT INTO stock VALUES (1, 10, 7); INSERT INTO notes VALUES (100)",
                   table_options)),
               "");
-    run_concurrently("EXECUTE reprice(0)");
-    run_concurrently("EXECUTE sell(0, 0)");
-  }
-  void run_concurrently(const std::string& statement) {
-    std::vector<SqlClient*> clients(8);
-    for (SqlClient*& client : clients) client = &open_session();
-    for (int round = 0; round < 24; ++round) {
-      std::vector<Reply> replies;
-      replies.reserve(clients.size());
-      for (SqlClient* client : clients) {
-        replies.push_back(ScenarioCluster::start_query(*client, "BEGIN;" + statement + ";COMMIT"));
-      }
-      for (const Reply& reply : replies)
-        ASSERT_FALSE(cluster_.wait_for_reply(reply).starts_with("error"));
-    }
   }
   SqlClient& open_session() {
     SqlClient& client = open_client(cluster_);
     EXPECT_EQ(cluster_.run_query(client, kPreparations), "");
     return client;
   }
-  // Returns kWaits after a timeout that is much shorter than a row stays hot.
   std::string poll_reply(const Reply& reply) {
     std::ignore = cluster_.simulator.run_until([&] { return reply->has_value(); }, 100ms);
     return reply->value_or(kWaits);
@@ -98,7 +85,7 @@ TEST_F(Speculation, OnlyLockedWritesRunWithoutTheExclusiveLock) {
       {"SAVEPOINT first", true}};
   for (const auto& [statement, is_wait_expected] : statements_and_waits) {
     SCOPED_TRACE(statement);
-    create_hot_stock();
+    create_stock();
     SqlClient& first = begin_sale();
     SqlClient& second = begin_sale();
     const Reply reply = ScenarioCluster::start_query(second, statement);
@@ -110,7 +97,7 @@ TEST_F(Speculation, OnlyLockedWritesRunWithoutTheExclusiveLock) {
   }
 }
 
-TEST_F(Speculation, RequiresHotRowReadCommittedAndTheTableOption) {
+TEST_F(Speculation, RequiresReadCommittedAndTheTableOption) {
   const auto expect_exclusion = [&](const std::string& prefix) {
     SqlClient& holder = begin_sale();
     SqlClient& waiter = open_session();
@@ -119,18 +106,16 @@ TEST_F(Speculation, RequiresHotRowReadCommittedAndTheTableOption) {
     EXPECT_EQ(poll_reply(reply), "7");
     commit_transaction(waiter);
   };
-  create_hot_stock(/*table_options=*/"");
+  create_stock(/*table_options=*/"");
   expect_exclusion("BEGIN");
-  create_hot_stock("WITH (speculative_increments = off)");
+  create_stock("WITH (speculative_increments = off)");
   expect_exclusion("BEGIN");
-  create_hot_stock("WITH (speculative_increments = on)");
+  create_stock("WITH (speculative_increments = on)");
   expect_exclusion("BEGIN ISOLATION LEVEL REPEATABLE READ");
   expect_exclusion("BEGIN; SAVEPOINT first");
   SqlClient& first = begin_sale();
   commit_transaction(begin_sale());
   commit_transaction(first);
-  cluster_.simulator.run_for(2s);
-  expect_exclusion("BEGIN");
 }
 
 TEST_F(Speculation, LockProbeNeverReportsTheLocksOfAWindow) {
@@ -138,7 +123,7 @@ TEST_F(Speculation, LockProbeNeverReportsTheLocksOfAWindow) {
     for (const char* wait_policy : {"SKIP LOCKED", "NOWAIT"}) {
       const std::string probe = fmt::format("SELECT id FROM {} FOR UPDATE {}", row, wait_policy);
       SCOPED_TRACE(probe);
-      create_hot_stock();
+      create_stock();
       SqlClient& seller = begin_sale();
       EXPECT_EQ(run_query(seller, kCredit), "");
       EXPECT_EQ(cluster_.run_query(open_session(), probe), "error 40001");
@@ -156,7 +141,7 @@ class SpeculationInDoubt : public Speculation {
 
   SpeculationInDoubt() : Speculation({.worker_count = 4, .replica_count = 1}) {}
   void start_commit(const std::string& job_statement) {
-    create_hot_stock();
+    create_stock();
     SqlClient& seller = begin_sale();
     ASSERT_EQ(run_query(seller, job_statement + make_deposit(event_)), "");
     event_.primary->pause_process();
@@ -203,7 +188,7 @@ TEST_F(SpeculationInDoubt, ProbesDoNotReportARestoredLock) {
 TEST_F(Speculation, LockProbeReportsTheOrdinaryHolderThatFollowsAWindow) {
   for (const auto& [wait_policy, expected] :
        {std::pair("SKIP LOCKED", ""), {"NOWAIT", "error 55P03"}}) {
-    create_hot_stock();
+    create_stock();
     SqlClient& seller = begin_sale();
     SqlClient& holder = open_session();
     const Reply lock_reply = start_blocked_query(holder, "BEGIN; SELECT id FROM stock FOR UPDATE");
@@ -217,7 +202,7 @@ TEST_F(Speculation, LockProbeReportsTheOrdinaryHolderThatFollowsAWindow) {
 }
 
 TEST_F(Speculation, LaterIncrementCannotFalsifyAPendingGuard) {
-  create_hot_stock();
+  create_stock();
   SqlClient& guarded = begin_sale(1, /*min_available=*/8);
   const Reply reply = start_blocked_query(open_session(), "EXECUTE sell(3, 3)");
   commit_transaction(guarded);
@@ -225,7 +210,7 @@ TEST_F(Speculation, LaterIncrementCannotFalsifyAPendingGuard) {
 }
 
 TEST_F(Speculation, ReturnedColumnExcludesItsIncrements) {
-  create_hot_stock();
+  create_stock();
   SqlClient& seller = begin_sale();
   SqlClient& pricer = open_session();
   const Reply price_reply = start_blocked_query(pricer, "EXECUTE reprice(1)");
@@ -239,9 +224,7 @@ TEST_F(Speculation, ReturnedColumnExcludesItsIncrements) {
 }
 
 TEST_F(Speculation, TransactionsThatShareTwoRowsTakeTheLocksInTurn) {
-  create_hot_stock();
-  run_concurrently(kCredit);
-  run_concurrently("EXECUTE sell(0, 0)");
+  create_stock();
   SqlClient& first = begin_sale();
   SqlClient& second = begin_sale();
   EXPECT_EQ(run_query(first, kCredit), "");
@@ -254,17 +237,21 @@ TEST_F(Speculation, TransactionsThatShareTwoRowsTakeTheLocksInTurn) {
   commit_transaction(second);
 }
 
-TEST_F(Speculation, IncrementAfterForeignKeyCheckDoesNotPassTheQueue) {
-  create_hot_stock();
+TEST_F(Speculation, IncrementsAfterForeignKeyChecksDoNotStarveTheQueue) {
+  create_stock();
   SqlClient& first = open_session();
   EXPECT_EQ(run_query(first, "BEGIN; INSERT INTO notes VALUES (1, 1); EXECUTE sell(1, 1)"), "7");
   commit_transaction(begin_sale());
   start_blocked_query(open_session(), "UPDATE stock SET price = 8");
-  start_blocked_query(open_session(), "BEGIN; INSERT INTO notes VALUES (2, 1); EXECUTE sell(1, 1)");
+  for (int id = 2; id <= 10; ++id) {
+    const std::string text =
+        fmt::format("BEGIN; INSERT INTO notes VALUES ({}, 1); EXECUTE sell(0, 0)", id);
+    EXPECT_EQ(run_query(open_session(), text), id < 10 ? "7" : kWaits);
+  }
 }
 
 TEST_F(Speculation, QueuedTransactionKeepsItsReservation) {
-  create_hot_stock();
+  create_stock();
   SqlClient& first = begin_sale(2, 2);
   SqlClient& second = begin_sale(2, 2);
   const Reply late_reply = start_blocked_query(open_session(), "EXECUTE sell(7, 7)");
@@ -284,7 +271,7 @@ TEST_F(Speculation, ExclusiveWriterForcesRevalidation) {
       {"DELETE FROM stock", "error 40001"}};
   for (const auto& [write, expected_reply] : writes_and_replies) {
     SCOPED_TRACE(write);
-    create_hot_stock();
+    create_stock();
     SqlClient& reader = begin_sale();
     SqlClient& writer = begin_sale();
     const Reply write_reply = start_blocked_query(writer, write);
@@ -296,24 +283,19 @@ TEST_F(Speculation, ExclusiveWriterForcesRevalidation) {
   }
 }
 
-TEST_F(Speculation, StatementStopsSpeculatingAfterARevalidation) {
-  create_hot_stock();
+TEST_F(Speculation, SessionLocksExclusivelyUntilATransactionHasNotNeededIt) {
+  create_stock();
   SqlClient& reader = begin_sale();
   EXPECT_EQ(run_query(reader, "SELECT available FROM stock"), "9");
   commit_transaction(reader);
+  SqlClient& first_other = begin_sale();
+  commit_transaction(begin_sale());
+  const Reply reply = start_blocked_query(reader, "BEGIN; EXECUTE sell(1, 1)");
+  commit_transaction(first_other);
+  EXPECT_EQ(poll_reply(reply), "7");
+  commit_transaction(reader);
   begin_sale();
-  start_blocked_query(open_session(), "EXECUTE sell(1, 1)");
-}
-
-TEST_F(Speculation, MutexOfSeveralRowsDoesNotSpeculate) {
-  create_hot_stock();
-  SqlClient& transfer = begin_sale();
-  EXPECT_EQ(run_query(transfer, "UPDATE accounts SET balance = balance - 1 WHERE id = 2"), "");
-  EXPECT_EQ(run_query(transfer, kCredit), "");
-  commit_transaction(transfer);
-  run_concurrently("EXECUTE sell(0, 0)");
-  begin_sale();
-  start_blocked_query(open_session(), "EXECUTE sell(1, 1)");
+  EXPECT_EQ(run_query(reader, "BEGIN; EXECUTE sell(1, 1)"), "7");
 }
 
 TEST_F(Speculation, WritesThatBlockARevalidationRevalidateToo) {
@@ -329,7 +311,7 @@ TEST_F(Speculation, WritesThatBlockARevalidationRevalidateToo) {
            {kInsert, "INSERT INTO accounts VALUES (1001, 0, ''), (1002, 0, ''), (1003, 0, '')",
             kCredit, kDelete}}) {
     SCOPED_TRACE(schedule.lock);
-    create_hot_stock();
+    create_stock();
     SqlClient& reader = begin_sale();
     EXPECT_EQ(run_query(reader, schedule.lock), "");
     const Reply first_reply = start_blocked_query(begin_sale(), schedule.first_write + "; COMMIT");
@@ -351,7 +333,7 @@ TEST_F(Speculation, WritesThatBlockARevalidationRevalidateToo) {
 // The first holder of the exclusive lock needs a row that the next one has locked in its window.
 TEST_F(Speculation, RevalidationIsTheOnlyVictimOfItsDeadlocks) {
   constexpr char kWrite[] = "UPDATE accounts SET note = 'a' WHERE id = 2";
-  create_hot_stock();
+  create_stock();
   SqlClient& reader = begin_sale();
   SqlClient& writer = begin_sale();
   EXPECT_EQ(run_query(reader, kWrite), "");
@@ -363,7 +345,7 @@ TEST_F(Speculation, RevalidationIsTheOnlyVictimOfItsDeadlocks) {
 }
 
 TEST_F(Speculation, TimeoutInTheQueueAbortsOnlyThatTransaction) {
-  create_hot_stock();
+  create_stock();
   SqlClient& first = begin_sale();
   SqlClient& second = open_session();
   EXPECT_EQ(run_query(second, "SET lock_timeout = 10; BEGIN; EXECUTE sell(1, 1)"), "7");

@@ -1,122 +1,120 @@
 #include "coordinator/execution/speculation/transaction_speculation.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 
+#include "common/exclusive_increments.h"
 #include "coordinator/state/session_transaction.h"
 
 namespace tessera {
 namespace {
 
-// A transaction runs again unless its commit starts this soon after its first hidden increment.
-// NOWAIT and SKIP LOCKED, which wait for its rows, therefore do not reach kMaxSpeculativeLockWait.
-constexpr Duration kHiddenWindowTimeout = 500ms;
-// A slow machine lets many windows expire at once. If their transactions took exclusive locks then,
-// the increments that queue behind those would let further windows expire, without end.
-constexpr int kMaxHiddenRerunCount = 2;
-// Those reruns delay a timeout of this length by a fifth.
-constexpr Duration kMinTimeoutForHiddenReruns = 5 * kMaxHiddenRerunCount * kHiddenWindowTimeout;
+// A stream of lock probes must not starve a transaction.
+constexpr int kMaxYieldCount = 3;
+// A cycle through a session's advisory lock outlasts every abort, and must end in 40P01. A rerun
+// keeps its age, so other deadlocks do not repeat this often.
+constexpr int kMaxConflictCount = 32;
+constexpr size_t kMaxExclusiveStatementCount = 1024;
+
+bool reject_speculation(ExclusiveReason reason) {
+  count_exclusive_increment(reason);
+  return false;
+}
 
 }  // namespace
 
-void TransactionSpeculation::begin_non_interactive(Duration statement_timeout,
-                                                   Duration lock_timeout) {
-  const auto is_short = [](Duration timeout) {
-    return timeout != Duration::zero() && timeout < kMinTimeoutForHiddenReruns;
-  };
-  is_non_interactive_ = true;
-  hidden_rerun_budget_ =
-      is_short(statement_timeout) || is_short(lock_timeout) ? 0 : kMaxHiddenRerunCount;
+void TransactionSpeculation::require_interactive() {
+  if (!run_.is_non_interactive) return;
+  if (has_hidden_increments()) throw make_rerun_error();
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.is_hidden) add_exclusive_statement(candidate.statement_hash);
+  }
+  candidates_.erase(std::ranges::remove_if(candidates_, &Candidate::is_hidden).begin(),
+                    candidates_.end());
+  has_unmatched_write_ &= has_candidates();
+  forbid_rerun();
 }
 
-void TransactionSpeculation::require_interactive() {
-  if (!is_non_interactive_) return;
-  const auto needs_hiding = [this](const LockedWrite& write) {
-    return is_cycle_held_ || !write.traits.has_table_option;
-  };
-  for (const LockedWrite& write : writes_) {
-    if (write.traits.role == SpeculationRole::kIncrement && needs_hiding(write))
-      policy_.record_revalidation(write.traits.statement_hash);
-  }
-  if (has_hidden_increments()) throw make_rerun_error();
-  if (std::ranges::all_of(writes_, needs_hiding)) writes_.clear();
-  forbid_rerun();
+void TransactionSpeculation::yield_to_probe() {
+  if (!has_hidden_increments() || run_.is_window_closed || run_.yield_count == kMaxYieldCount)
+    return;
+  run_.is_yielding = true;
+  transaction_.cancel_statement(make_rerun_error());
+}
+
+void TransactionSpeculation::throw_if_yielding() const {
+  if (run_.is_yielding) throw make_rerun_error();
+}
+
+void TransactionSpeculation::close_window() {
+  throw_if_yielding();
+  if (has_unmatched_write_) require_interactive();
+  run_.is_window_closed = true;
 }
 
 // A transaction with increments has sent no commit. Other errors are not caused by the speculation,
 // and a rerun would double the time until a refusal.
 bool TransactionSpeculation::allows_rerun(const SqlError& error) const {
-  if (error.cause == ErrorCause::kRerun) return is_cycle_held_;
+  if (error.cause == ErrorCause::kRerun) return run_.is_cycle_held;
   return has_hidden_increments() &&
-         (error.cause == ErrorCause::kChangedRow || error.sqlstate == SqlState::kDeadlockDetected ||
-          error.sqlstate == SqlState::kLockNotAvailable);
+         (error.cause == ErrorCause::kChangedRow || error.sqlstate == SqlState::kDeadlockDetected);
 }
 
-void TransactionSpeculation::expire_window() {
-  window_timer_id_ = 0;
-  is_window_expired_ = true;
-  if (!allows_hidden_rerun()) {
-    for (const SpeculativeIncrement& increment : increments_)
-      policy_.record_revalidation(increment.plan->speculation.statement_hash);
+void TransactionSpeculation::begin_rerun(const SqlError& error,
+                                         absl::FunctionRef<void()> abort_transaction) {
+  const bool is_conflict = error.cause != ErrorCause::kRerun;
+  const bool needs_exclusive_locks = !is_conflict && !run_.is_yielding;
+  if (needs_exclusive_locks) {
+    for (const Candidate& candidate : candidates_)
+      add_exclusive_statement(candidate.statement_hash);
   }
-  transaction_.cancel_statement(make_rerun_error());
-}
-
-void TransactionSpeculation::throw_if_window_expired() const {
-  if (is_window_expired_) throw make_rerun_error();
-}
-
-void TransactionSpeculation::close_window() {
-  throw_if_window_expired();
-  cancel_window_timer();
-}
-
-void TransactionSpeculation::cancel_window_timer() {
-  if (window_timer_id_ != 0) loop_.cancel_timer(std::exchange(window_timer_id_, 0));
+  const Run next_run{
+      .is_non_interactive = !needs_exclusive_locks && run_.conflict_count < kMaxConflictCount,
+      .yield_count = run_.yield_count + (run_.is_yielding ? 1 : 0),
+      .conflict_count = run_.conflict_count + (is_conflict ? 1 : 0),
+      .first_run_time = run_.first_run_time};
+  abort_transaction();
+  run_ = next_run;
 }
 
 void TransactionSpeculation::forbid_rerun() {
-  cancel_window_timer();
-  is_window_expired_ = false;
-  is_non_interactive_ = false;
-  if (std::exchange(is_cycle_held_, false)) client_.release_cycle();
+  if (std::exchange(run_, {}).is_cycle_held) client_.release_cycle();
+}
+
+bool TransactionSpeculation::is_hidden(const StatementPlan& plan, bool is_nested) const {
+  return run_.is_cycle_held || !plan.speculation.has_table_option || is_nested;
 }
 
 bool TransactionSpeculation::try_speculate(const StatementPlan& plan, bool is_nested,
                                            bool is_last_statement) {
-  const bool is_hidden = is_cycle_held_ || !plan.speculation.has_table_option || is_nested;
-  if (plan.speculation.role != SpeculationRole::kIncrement || transaction_.is_repeatable_read() ||
-      transaction_.has_savepoint() ||
-      !policy_.allows_speculation(plan.speculation.statement_hash, is_hidden)) {
-    return false;
+  if (plan.speculation.role != SpeculationRole::kIncrement) return false;
+  if (transaction_.is_repeatable_read())
+    return reject_speculation(ExclusiveReason::kIsolationLevel);
+  if (transaction_.has_savepoint()) return reject_speculation(ExclusiveReason::kSavepoint);
+  // Only the commit follows, and no deadlock can involve the transaction, so it never runs again.
+  if (is_last_statement && !transaction_.get_distributed_transaction().has_transaction_id())
+    return true;
+  if (exclusive_statement_hashes_.contains(plan.speculation.statement_hash))
+    return reject_speculation(ExclusiveReason::kOrderDependence);
+  if (run_.is_cycle_held || !is_hidden(plan, is_nested)) return true;
+  // A rerun could not have the reserved id.
+  if (!run_.is_non_interactive || transaction_.get_id_reservation().is_active() ||
+      !client_.try_hold_cycle()) {
+    return reject_speculation(ExclusiveReason::kInteractive);
   }
-  if (is_cycle_held_ || !is_hidden) return true;
-  // An UPDATE that commits in its own request releases its lock early anyway. A rerun could not
-  // have the reserved id.
-  is_cycle_held_ =
-      is_non_interactive_ &&
-      (!is_last_statement || transaction_.get_distributed_transaction().has_transaction_id()) &&
-      !transaction_.get_id_reservation().is_active() && client_.try_hold_cycle();
-  return is_cycle_held_;
+  run_.is_cycle_held = true;
+  if (run_.first_run_time == 0) run_.first_run_time = loop_.get_wall_time();
+  return true;
 }
 
 bool TransactionSpeculation::allows_statement_group() const {
-  return !has_increments() && std::ranges::none_of(writes_, [](const LockedWrite& write) {
-    return write.traits.has_table_option;
-  });
+  return !has_increments() && !has_unmatched_write_ &&
+         std::ranges::none_of(candidates_, &Candidate::has_table_option);
 }
 
 void TransactionSpeculation::record_results(const std::shared_ptr<const StatementPlan>& plan,
                                             const Row& parameters, const RowBatch& batch) {
-  if (transaction_.get_distributed_transaction().count_speculative_increments() ==
-      increments_.size()) {
-    return;
-  }
-  if (is_cycle_held_ && window_timer_id_ == 0) {
-    window_timer_id_ =
-        loop_.start_timer(loop_.get_time() + kHiddenWindowTimeout, [this] { expire_window(); });
-  }
+  const size_t count = transaction_.get_distributed_transaction().count_speculative_increments();
+  if (std::exchange(increment_count_, count) == count || run_.is_cycle_held) return;
   // The row arrives in the response that reports the increment.
   increments_.push_back({plan, parameters});
   if (batch.get_row_count() > 0) {
@@ -124,32 +122,42 @@ void TransactionSpeculation::record_results(const std::shared_ptr<const Statemen
   }
 }
 
-void TransactionSpeculation::record_locked_write(const StatementPlan& plan) {
-  const bool is_candidate = plan.speculation.role == SpeculationRole::kIncrement &&
-                            (plan.speculation.has_table_option || is_non_interactive_);
-  if (writes_.empty() && !is_candidate) return;
-  writes_.push_back(
-      {plan.speculation, plan.relations[0]->id, plan.command == CommandKind::kInsert});
+void TransactionSpeculation::record_locked_write(const StatementPlan& plan, bool is_nested) {
+  const SpeculationTraits& traits = plan.speculation;
+  if (traits.role != SpeculationRole::kIncrement ||
+      !(traits.has_table_option || run_.is_non_interactive || has_increments())) {
+    return;
+  }
+  const Candidate candidate{traits.statement_hash, traits.has_table_option,
+                            run_.is_non_interactive && is_hidden(plan, is_nested)};
+  if (std::ranges::count(candidates_, candidate) == 0) candidates_.push_back(candidate);
+}
+
+bool TransactionSpeculation::try_defer_unmatched_write() {
+  if (!has_candidates()) return true;
+  // An increment that is not hidden stays when the transaction becomes interactive.
+  has_unmatched_write_ =
+      run_.is_cycle_held || std::ranges::all_of(candidates_, &Candidate::is_hidden);
+  return has_unmatched_write_;
+}
+
+void TransactionSpeculation::add_exclusive_statement(uint64_t statement_hash) {
+  if (exclusive_statement_hashes_.size() > kMaxExclusiveStatementCount)
+    exclusive_statement_hashes_.clear();
+  exclusive_statement_hashes_.insert(statement_hash);
 }
 
 Task<> TransactionSpeculation::require_exclusive_locks() {
-  for (const LockedWrite& write : writes_) {
-    if (write.traits.role != SpeculationRole::kIncrement) continue;
-    // The transaction would wait for the row while it holds locks that it has taken afterwards.
-    if (&write != &writes_.back() && write.traits.has_table_option)
-      policy_.record_error_risk(write.traits.statement_hash);
-    policy_.record_revalidation(write.traits.statement_hash);
-  }
-  writes_.clear();
-  if (is_cycle_held_) require_interactive();
-  if (increments_.empty()) co_return;
-  try {
-    co_await revalidate_increments();
-  } catch (const SqlError& error) {
-    if (error.sqlstate == SqlState::kDeadlockDetected) record_error();
-    throw;
-  }
+  for (const Candidate& candidate : candidates_) add_exclusive_statement(candidate.statement_hash);
+  candidates_.clear();
+  has_unmatched_write_ = false;
+  if (run_.is_cycle_held) require_interactive();
+  if (!has_increments()) co_return;
+  get_exclusive_increment_counter(ExclusiveReason::kOrderDependence)
+      .Increment(static_cast<double>(increment_count_));
+  co_await revalidate_increments();
   increments_.clear();
+  increment_count_ = 0;
 }
 
 Task<> TransactionSpeculation::revalidate_increments() {
@@ -157,7 +165,6 @@ Task<> TransactionSpeculation::revalidate_increments() {
   co_await transaction_.get_distributed_transaction().withdraw_speculative_increments();
   for (const SpeculativeIncrement& increment : increments_) {
     if (co_await repeat_statement(increment)) continue;
-    record_error();
     throw SqlError(SqlState::kSerializationFailure,
                    "could not serialize access due to concurrent update")
         .with_detail(fmt::format(R"(The result of an earlier UPDATE of table "{}" has changed.)",
@@ -179,56 +186,16 @@ Task<bool> TransactionSpeculation::repeat_statement(const SpeculativeIncrement& 
   co_return false;
 }
 
-// A cycle that the exclusive lock would have prevented has a member that waits while it holds a
-// lock that it has taken after the increment.
-void TransactionSpeculation::record_deadlock() {
-  if (writes_.size() > 1 && !is_cycle_held_) record_error();
-}
-
-void TransactionSpeculation::record_error() {
-  for (const SpeculativeIncrement& increment : increments_) {
-    policy_.record_error(increment.plan->speculation.statement_hash);
-  }
-}
-
-// An application that changes several rows of a table after an increment can rely on that
-// increment, instead of a lock order, to prevent deadlocks. A loop over the increment's own
-// statement does not.
-void TransactionSpeculation::record_commit() {
-  struct LaterChanges {
-    RelationId relation_id = 0;
-    // 0 unless all are the same increment.
-    uint64_t statement_hash = 0;
-    bool has_several_rows = false;
-  };
-  absl::InlinedVector<LaterChanges, 4> tables;
-  for (auto write = writes_.rbegin(); write != writes_.rend(); ++write) {
-    const uint64_t hash = write->traits.statement_hash;
-    if (write->traits.role == SpeculationRole::kIncrement) {
-      if (std::ranges::any_of(tables, [hash](const LaterChanges& table) {
-            return table.has_several_rows && table.statement_hash != hash;
-          })) {
-        policy_.record_error_risk(hash);
-      } else {
-        policy_.record_commit(hash);
-      }
-    }
-    if (write->is_insert) continue;
-    auto* table = std::ranges::find(tables, write->relation_id, &LaterChanges::relation_id);
-    if (table == tables.end()) {
-      tables.push_back({write->relation_id, hash});
-    } else {
-      table->has_several_rows = true;
-      if (table->statement_hash != hash) table->statement_hash = 0;
-    }
-  }
-}
-
 void TransactionSpeculation::end_transaction(bool is_commit) {
-  if (is_commit) record_commit();
+  if (is_commit && !exclusive_statement_hashes_.empty()) {
+    for (const Candidate& candidate : candidates_)
+      exclusive_statement_hashes_.erase(candidate.statement_hash);
+  }
   forbid_rerun();
   increments_.clear();
-  writes_.clear();
+  increment_count_ = 0;
+  candidates_.clear();
+  has_unmatched_write_ = false;
 }
 
 }  // namespace tessera

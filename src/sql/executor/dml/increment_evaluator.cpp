@@ -57,15 +57,16 @@ IncrementAction IncrementEvaluator::decide_increment(std::span<const Value> scan
   return IncrementAction::kApply;
 }
 
+bool IncrementEvaluator::has_other_changes(std::span<const Value> row,
+                                           const Row& current_row) const {
+  for (size_t index = 0; index < current_row.size(); ++index) {
+    if (!update_.is_escrow_column[index] && row[index] != current_row[index]) return true;
+  }
+  return false;
+}
+
 // Also evaluates `operands_`, once for each row.
 bool IncrementEvaluator::can_increment(std::span<const Value> scanned_row, const Row& current_row) {
-  if (current_row.size() != scanned_row.size()) return false;
-  // The filter, the operands and RETURNING use the scanned values of the other columns.
-  for (size_t index = 0; index < current_row.size(); ++index) {
-    if (!update_.is_escrow_column[index] && scanned_row[index] != current_row[index]) {
-      return false;
-    }
-  }
   for (size_t index = 0; index < update_.changes.size(); ++index) {
     const EscrowUpdate::Change& change = update_.changes[index];
     if (index == operands_.size()) {

@@ -21,7 +21,10 @@ class IncrementEvaluator {
 
   // Discards the operands, which all decisions about one row share.
   void begin_row() { operands_.clear(); }
-  // An IncrementCallback. After kApply, `outcomes.current` includes the increment.
+  // Whether the rows differ in a column that the update does not treat as an escrow column.
+  [[nodiscard]] bool has_other_changes(std::span<const Value> row, const Row& current_row) const;
+  // `scanned_row` has no such difference from the outcomes. After kApply, `outcomes.current`
+  // includes the increment.
   IncrementAction decide_increment(std::span<const Value> scanned_row, EscrowOutcomes& outcomes,
                                    Increment& increment);
 

@@ -4,7 +4,7 @@
 #include "transaction/participant/access/row_rechecker.h"
 #include "transaction/participant/access/row_writer.h"
 #include "transaction/participant/bulk/index_backfill.h"
-#include "transaction/participant/speculation/speculative_writer.h"
+#include "transaction/participant/speculation/increment_withdrawal.h"
 #include "transaction/participant/spill/spill_writer.h"
 
 namespace tessera {
@@ -23,7 +23,7 @@ class Execution final : public ShardAccess {
   ProvisionalReader& get_provisional_reader() { return provisional_; }
   SnapshotReader& get_snapshot_reader() { return reader_; }
   Locker& get_locker() { return locker_; }
-  SpeculativeWriter& get_speculative_writer() { return speculation_; }
+  IncrementWriter& get_increment_writer() { return increments_; }
   SpillWriter& get_spill_writer() { return spill_writer_; }
 
   // Locks the request's relation on each shard, or only waits for undecided DDL if the request
@@ -59,8 +59,9 @@ class Execution final : public ShardAccess {
   void ignore_pending_increments() override { reader_.ignore_pending_increments(); }
   Task<LockedRow> lock_row(ShardId shard_id, RelationId relation_id, std::string_view key,
                            RowLockPolicy policy) override {
-    if (policy.mode != kKeyShareLock && speculation_.has_claim(shard_id, {relation_id, key})) {
-      return SpeculativeWriter::skip_row();
+    if (policy.mode != kKeyShareLock &&
+        has_speculative_increment(context_, shard_id, {relation_id, key})) {
+      return skip_incremented_row(context_);
     }
     return rechecker_.lock_row(shard_id, relation_id, key, policy);
   }
@@ -109,14 +110,15 @@ class Execution final : public ShardAccess {
   std::string generate_row_key(ShardId shard_id) override {
     return writer_.generate_row_key(shard_id);
   }
-  Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                           const Row& missing_values, IncrementCallback decide_increment) override {
-    return increments_.increment_row(shard_id, relation_id, key, missing_values, decide_increment);
+  Task<IncrementAction> increment_row(const IncrementedRow& row,
+                                      IncrementCallback decide_increment) override {
+    return increments_.increment_row(row, decide_increment);
   }
-  bool can_speculate() override { return speculation_.can_speculate(); }
-  Task<bool> try_speculative_increment(std::string_view key, const Row& missing_values,
-                                       SpeculationCallback decide_increment) override {
-    return speculation_.try_increment(key, missing_values, decide_increment);
+  bool can_speculate() override {
+    return context_.request.run_program().allows_speculation() && get_shards().size() == 1;
+  }
+  [[nodiscard]] bool scans_outdated_versions() const override {
+    return reader_.scans_outdated_versions();
   }
   void accept_provisional_versions(const ProvisionalUpdate& update) override {
     provisional_.accept_provisional_versions(update);
@@ -159,7 +161,6 @@ class Execution final : public ShardAccess {
   RowRechecker rechecker_{context_, locker_, reader_, provisional_};
   RowWriter writer_{context_, locker_, validator_};
   IncrementWriter increments_{context_, locker_, validator_, provisional_, writer_};
-  SpeculativeWriter speculation_{context_, locker_, increments_};
   SpillWriter spill_writer_{context_};
   IndexBackfill backfill_{context_};
   TimePoint stabilization_time_ = TimePoint::max();

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <exception>
+#include <optional>
+
 #include "transaction/participant/access/locker.h"
 #include "transaction/participant/access/read_validator.h"
 #include "transaction/participant/access/request_context.h"
@@ -8,7 +11,10 @@
 
 namespace tessera {
 
-// Increments escrow columns (docs/guide/escrow.md).
+// Increments rows under the escrow lock: escrow columns (docs/guide/escrow.md), and other columns
+// speculatively (speculation/README.md).
+//
+// Invariant: other transactions can make an increment wait, but never make it lock exclusively.
 class IncrementWriter {
  public:
   IncrementWriter(RequestContext& context, Locker& locker, ReadValidator& validator,
@@ -19,37 +25,57 @@ class IncrementWriter {
         provisional_(provisional),
         writer_(writer) {}
 
-  // An increment has no write history, by which change feeds would order it after DDL.
-  [[nodiscard]] bool can_buffer_increments() const {
-    return context_.request.locking().definition_count() == 0;
-  }
-
-  Task<bool> increment_row(ShardId shard_id, RelationId relation_id, std::string_view key,
-                           const Row& missing_values, IncrementCallback decide_increment);
-
-  // For both, the transaction holds the escrow lock of `row`.
-  // Creates the EscrowRow, unless it exists or the row does not.
-  Task<> load_escrow_row(const RequestTarget& target, RowTable::iterator row);
-  // Returns false, and adds nothing, if the row, its backlog or the transaction's total is too
-  // large.
-  bool buffer_increment(const RequestTarget& target, RowTable::iterator row,
-                        const EscrowOutcomes& outcomes, const Increment& increment);
+  // Implements the method of ShardAccess.
+  Task<IncrementAction> increment_row(const IncrementedRow& request,
+                                      IncrementCallback decide_increment);
+  [[nodiscard]] bool has_speculated() const { return has_speculated_; }
 
  private:
+  struct Decision {
+    IncrementAction action = IncrementAction::kLockExclusively;
+    // The statement fails with it.
+    std::exception_ptr error{};
+    // These are set for kApply.
+    Increment increment{};
+    SpeculationClaim claim{};
+    size_t row_size = 0;
+  };
+
+  // For a transaction that must spill, which increments cannot. Returns nothing if the row takes
+  // the escrow lock nevertheless.
+  Task<std::optional<IncrementAction>> increment_without_memory(const RequestTarget& target,
+                                                                const IncrementedRow& request,
+                                                                IncrementCallback decide_increment);
   // Buffers the increment as a write, which can spill. `row` is locked exclusively, and has changed
-  // since the REPEATABLE READ snapshot. Returns false like increment_row.
-  bool write_increment(const RequestTarget& target, RowTable::iterator row, std::string_view value,
-                       std::string_view snapshot_value, const Row& missing_values,
-                       IncrementCallback decide_increment);
-  // The transaction holds the escrow lock of `row`.
-  IncrementAction try_increment(const RequestTarget& target, RowTable::iterator row,
-                                IncrementCallback decide_increment);
+  // since the REPEATABLE READ snapshot. Returns kApply or kLockExclusively.
+  IncrementAction write_increment(const RequestTarget& target, RowTable::iterator row,
+                                  std::string_view value, std::string_view snapshot_value,
+                                  const Row& missing_values, IncrementCallback decide_increment);
+
+  // For the remaining methods, the transaction has locked `row` for the increment.
+  // Creates the EscrowRow, unless it exists or the row does not.
+  Task<> load_escrow_row(const RequestTarget& target, RowTable::iterator row,
+                         const IncrementedRow& request);
+  // Waits until the increment is decided. Leaves the transaction with `held_modes`, its modes
+  // before the increment, and after kApply with kEscrowLock.
+  Task<IncrementAction> increment_locked_row(const RequestTarget& target, RowTable::iterator row,
+                                             LockModes held_modes, const IncrementedRow& request,
+                                             IncrementCallback decide_increment);
+  // Has no effect. Returns kWait for a scanned row only if another transaction holds its lock.
+  Decision decide_row(const RequestTarget& target, RowTable::iterator row,
+                      const IncrementedRow& request, IncrementCallback decide_increment);
+  // Tests `decision` against the limits of sizes and the claims, and returns the final action.
+  IncrementAction admit_increment(const RequestTarget& target, RowTable::iterator row,
+                                  const Decision& decision);
+  void buffer_increment(const RequestTarget& target, RowTable::iterator row,
+                        const IncrementedRow& request, const Decision& decision);
 
   RequestContext& context_;
   Locker& locker_;
   ReadValidator& validator_;
   ProvisionalReader& provisional_;
   RowWriter& writer_;
+  bool has_speculated_ = false;
 };
 
 }  // namespace tessera

@@ -25,6 +25,15 @@ constexpr Duration kMaxOutcomeDelay = 200ms;
 constexpr Duration kMaxInDoubtWait = 5s;
 // A probe that waits for speculative holders notices an ordinary one within this time.
 constexpr Duration kHolderPollInterval = 2ms;
+// At this interval, it asks them to run again. Most windows end sooner.
+constexpr Duration kBlockedProbeNoticeInterval = 100ms;
+
+void send_blocked_probe_notice(RpcNode& rpc_node, const ShardTransaction& holder) {
+  if (!holder.commit.is_active()) return;
+  proto::BlockedProbeNotice notice;
+  notice.set_transaction_id(holder.id);
+  rpc_node.send_to_connection(holder.connection_id, notice);
+}
 
 bool is_speculative_lock(const ShardTransaction& holder, const Lock& lock) {
   return std::ranges::count(holder.requests.speculative_locks, &lock) > 0;
@@ -282,15 +291,22 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
   Duration probe_interval = kFirstProbeInterval;
   if (sends_probes) deadlock_detector_.start_probe(waiter);
   TimePoint probe_time = sends_probes ? start_time + probe_interval : TimePoint::max();
+  TimePoint notice_time = start_time + kBlockedProbeNoticeInterval;
   while (true) {
     context_.check_draining(target);
     TimePoint wakeup_time = std::min(probe_time, timeout_time);
     if (speculative_lock_deadline_ != TimePoint::max()) {
       if (has_ordinary_blocker(waiter)) co_return;
+      if (loop.get_time() >= notice_time) {
+        notice_time = loop.get_time() + kBlockedProbeNoticeInterval;
+        for (const ShardTransaction* blocker : waiter.lock.find_blockers(waiter))
+          send_blocked_probe_notice(deadlock_detector_.get_rpc_node(), *blocker);
+      }
       wakeup_time = std::min(wakeup_time, loop.get_time() + kHolderPollInterval);
     }
     co_await context_.wait_on_queue(waiter.wakeup, wakeup_time);
     context_.check_target(target);
+    if (waiter.is_decided && waiter.is_linked()) waiter.lock.grant_if_decided(waiter);
     if (waiter.is_granted) {
       // The time in a hot row's queue says nothing about how long a drain would have to wait.
       if (target.transaction->requests.accepted_count == 1)
@@ -319,14 +335,22 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
   }
 }
 
-void Locker::record_contention(const RequestTarget& target, RowTable::iterator row) {
-  HotRowSet& hot_rows = target.primary->get_locks().get_hot_rows();
-  const auto& run = context_.request.run_program();
-  if (!run.allows_speculation()) {
-    hot_rows.record_conflicting_request(row->first, run.commits());
-  } else if (row->second.lock.has_contenders(HotRowSet::kMinContenderCount)) {
-    hot_rows.mark_hot(row->first, context_.environment.loop.get_time());
+Task<bool> Locker::requeue_increment(const RequestTarget& target, RowTable::iterator row,
+                                     RowLockMode mode, absl::FunctionRef<bool()> is_decided) {
+  ShardTransaction& transaction = *target.transaction;
+  Lock& lock = row->second.lock;
+  if (const LockModes held_modes = lock.get_modes(transaction);
+      held_modes != 0 && transaction.undo_log) {
+    transaction.undo_log->upgrades.emplace_back(&lock, held_modes);
   }
+  const auto record_lock = [&] { transaction.locks.rows.push_back(row); };
+  LockWaiter waiter(transaction, lock, mode, record_lock);
+  waiter.row_id = &row->first;
+  waiter.is_undecided = true;
+  if (mode != kEscrowLock) waiter.is_decided.emplace(is_decided);
+  lock.enqueue_waiter(waiter);
+  if (!waiter.is_granted) co_await continue_lock_wait(target, waiter, row->first);
+  co_return waiter.has_overtaken;
 }
 
 Task<> Locker::wait_for_transaction_end(const RequestTarget& target,
@@ -361,6 +385,7 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
                                           AnyLockPolicy policy) {
   const TimePoint speculative_lock_deadline =
       context_.environment.loop.get_time() + kMaxSpeculativeLockWait;
+  TimePoint notice_time = context_.environment.loop.get_time() + kBlockedProbeNoticeInterval;
   TransactionId blocker_id = 0;
   uint64_t wait_id = 0;
   while (true) {
@@ -390,9 +415,14 @@ Task<bool> Locker::wait_for_spilled_locks(const RequestTarget& target, RowIdView
       continue;
     }
     if (policy.wait_policy != LockWaitPolicy::kWait && conflict->is_speculative_lock) {
-      if (context_.environment.loop.get_time() >= speculative_lock_deadline)
-        throw make_speculative_lock_error();
-      co_await context_.wait_for_transaction(target, *conflict->owner, speculative_lock_deadline);
+      const TimePoint now = context_.environment.loop.get_time();
+      if (now >= speculative_lock_deadline) throw make_speculative_lock_error();
+      if (now >= notice_time) {
+        notice_time = now + kBlockedProbeNoticeInterval;
+        send_blocked_probe_notice(deadlock_detector_.get_rpc_node(), *conflict->owner);
+      }
+      co_await context_.wait_for_transaction(target, *conflict->owner,
+                                             std::min(notice_time, speculative_lock_deadline));
       continue;
     }
     if (policy.wait_policy == LockWaitPolicy::kSkipLocked) co_return false;
@@ -435,7 +465,6 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   const auto record_lock = [&] { target.transaction->locks.rows.push_back(row); };
   // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.
   const bool ignores_queue = policy.mode == kKeyShareLock || policy.mode == kShareLock;
-  if (policy.mode != kKeyShareLock) record_contention(target, row);
   if (accepts_provisional_version && provisional_.requires_receipts() &&
       row->second.lock.has_waiters() && !context_.request.run_program().allows_speculation()) {
     context_.environment.hot_keys.count_access(HotKeySampler::Access::kQueuedUpdate,

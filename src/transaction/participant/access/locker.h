@@ -38,8 +38,11 @@ class Locker {
   // waits until no spill has a conflicting lock. Returns false if the lock is skipped.
   Task<bool> wait_for_spilled_locks(const RequestTarget& target, RowIdView row_id,
                                     AnyLockPolicy policy);
-  // Tells the shard's HotRowSet that the request is about to lock `row`.
-  void record_contention(const RequestTarget& target, RowTable::iterator row);
+  // For an undecided increment of `row`, which other transactions hold. Waits at the head of the
+  // queue until the transaction has `mode`, or kEscrowLock after `is_decided` has returned true.
+  // Returns LockWaiter::has_overtaken.
+  Task<bool> requeue_increment(const RequestTarget& target, RowTable::iterator row,
+                               RowLockMode mode, absl::FunctionRef<bool()> is_decided);
   // See ExecuteResponse.holds_hot_lock.
   [[nodiscard]] bool has_hot_lock() const { return has_hot_lock_; }
 

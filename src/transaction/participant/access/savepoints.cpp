@@ -54,7 +54,10 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
     while (!row.writes.empty() && row.writes.back().command_id >= command_id) row.writes.pop_back();
     while (!row.successors.empty() && row.successors.back().command_id >= command_id)
       row.successors.pop_back();
-    if (row.escrow) row.escrow->undo_increments(transaction.id, command_id);
+    if (row.escrow) {
+      row.escrow->undo_increments(transaction.id, command_id);
+      row.lock.wake_draining_waiters();
+    }
     if (row.escrow && reports_reads) weakened_locks.insert(&row.lock);
     if (log.changed_rows.size() % kRowCountPerYield != 0) continue;
     co_await context.yield_if_needed();

@@ -38,6 +38,23 @@ Row EscrowRow::compute_outcomes(TransactionId id, Row& lowest, Row& highest) con
   return current;
 }
 
+std::optional<RowBounds> EscrowRow::compute_bounds(TransactionId id,
+                                                   const Increment& increment) const {
+  Increment total;
+  Increment lowest_total;
+  Increment highest_total;
+  if (const auto own = reservations_.find(id); own != reservations_.end()) {
+    total = own->second.steps.back().total;
+    lowest_total = own->second.lowest_total;
+    highest_total = own->second.highest_total;
+  }
+  if (!accumulate_increment(total, increment)) return std::nullopt;
+  RowBounds bounds{lowest_, highest_};
+  extend_bound(bounds.lowest, lowest_total, total, -1);
+  extend_bound(bounds.highest, highest_total, total, 1);
+  return bounds;
+}
+
 bool EscrowRow::add_pending_increment(TransactionId id, uint32_t command_id,
                                       const Increment& increment) {
   Reservation& reservation = reservations_[id];
@@ -111,7 +128,6 @@ void EscrowRow::release_increments(TransactionId id) {
     }
   }
   reservations_.erase(own);
-  wake_waiters();
 }
 
 void EscrowRow::undo_increments(TransactionId id, uint32_t command_id) {
@@ -126,16 +142,6 @@ void EscrowRow::undo_increments(TransactionId id, uint32_t command_id) {
   for (const Reservation::Step& step : steps) {
     extend_bound(lowest_, reservation.lowest_total, step.total, -1);
     extend_bound(highest_, reservation.highest_total, step.total, 1);
-  }
-  wake_waiters();
-}
-
-void EscrowRow::wake_waiters() {
-  while (!waiters_.empty()) {
-    LockWaiter& waiter = waiters_.front();
-    waiters_.pop_front();
-    waiter.is_granted = true;
-    waiter.wakeup.notify_all();
   }
 }
 

@@ -3,15 +3,21 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "common/ids.h"
 #include "transaction/log_entries.pb.h"
-#include "transaction/participant/locks/lock.h"
 #include "types/increment.h"
 
 namespace tessera {
+
+// For each column, the extremes that the pending increments can make of a row.
+struct RowBounds {
+  Row lowest;
+  Row highest;
+};
 
 // A primary's record of the pending increments of one locked row. An increment is pending until its
 // transaction releases the lock, and until then it counts as one that can commit or abort.
@@ -31,6 +37,9 @@ class EscrowRow {
   // Returns the committed row with the increments of `id`. Sets `lowest` and `highest` to the
   // extremes, for each column, that the other pending increments can make of it.
   Row compute_outcomes(TransactionId id, Row& lowest, Row& highest) const;
+  // Returns the bounds after add_pending_increment, or nothing if that would fail.
+  [[nodiscard]] std::optional<RowBounds> compute_bounds(TransactionId id,
+                                                        const Increment& increment) const;
   // Returns false, and changes nothing, if the transaction's total overflows.
   [[nodiscard]] bool add_pending_increment(TransactionId id, uint32_t command_id,
                                            const Increment& increment);
@@ -39,6 +48,9 @@ class EscrowRow {
   [[nodiscard]] const Row& get_lowest() const { return lowest_; }
   [[nodiscard]] const Row& get_highest() const { return highest_; }
   [[nodiscard]] bool has_increment(TransactionId id) const { return reservations_.contains(id); }
+  [[nodiscard]] bool has_other_increment(TransactionId id) const {
+    return reservations_.size() > (has_increment(id) ? 1 : 0);
+  }
   // Returns the total of the statements of `id` before `command_id`, or null if there is none.
   [[nodiscard]] const Increment* find_total_before(TransactionId id, uint32_t command_id) const;
   [[nodiscard]] bool is_incremented_since(TransactionId id, uint32_t command_id) const;
@@ -61,9 +73,6 @@ class EscrowRow {
   // Removes the increments that `id` has made since `command_id`.
   void undo_increments(TransactionId id, uint32_t command_id);
 
-  // `waiter` is granted, without a lock, when the next pending increment ends.
-  void enqueue_waiter(LockWaiter& waiter) { waiters_.push_back(waiter); }
-
  private:
   struct Reservation {
     struct Step {
@@ -79,7 +88,6 @@ class EscrowRow {
   };
 
   void add_step(Reservation& reservation, uint32_t command_id, Increment total);
-  void wake_waiters();
 
   Row missing_values_;
   // With the increments of the transactions that have released the lock.
@@ -90,7 +98,6 @@ class EscrowRow {
   Row lowest_;
   Row highest_;
   absl::btree_map<TransactionId, Reservation> reservations_;
-  boost::intrusive::list<LockWaiter, boost::intrusive::constant_time_size<false>> waiters_;
 };
 
 }  // namespace tessera

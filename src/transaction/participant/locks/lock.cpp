@@ -122,23 +122,28 @@ bool Lock::restore_holder(ShardTransaction& transaction, LockModes modes) {
 // A waiter that holds locks delays their queues too, and is what deadlocks consist of.
 Lock::Waiters::iterator Lock::find_queue_position(const LockWaiter& waiter) {
   if (waiter.is_upgrade) return std::ranges::find(waiters_, false, &LockWaiter::is_upgrade);
+  if (waiter.is_undecided) {
+    return std::ranges::find_if(
+        waiters_, [](const LockWaiter& other) { return !other.is_upgrade && !other.is_undecided; });
+  }
   if (!waiter.holds_other_locks || !is_hot()) return waiters_.end();
   const auto overtaken = std::ranges::find_if(waiters_, [this](const LockWaiter& other) {
-    return !other.holds_other_locks && other.overtaken_count < kMaxOvertakenCount &&
-           !is_held_by(other.transaction);
+    return !other.holds_other_locks && !other.is_undecided &&
+           other.overtaken_count < kMaxOvertakenCount && !is_held_by(other.transaction);
   });
   if (overtaken != waiters_.end()) ++overtaken->overtaken_count;
   return overtaken;
 }
 
 void Lock::enqueue_waiter(LockWaiter& waiter) {
-  waiter.is_upgrade =
-      is_upgrade(waiter.transaction, waiter.mode) || try_overtake_as_holder(waiter.transaction);
+  waiter.is_upgrade = is_upgrade(waiter.transaction, waiter.mode) ||
+                      (!waiter.is_undecided && try_overtake_as_holder(waiter.transaction));
   waiters_.insert(find_queue_position(waiter), waiter);
   if (!is_hot()) ++wait_count_;
   queued_modes_ |= get_mode_bit(waiter.mode);
   // It can have overtaken the only requests that it conflicts with.
-  if (waiter.holds_other_locks && !has_conflicting_holder(waiter.transaction, waiter.mode))
+  if ((waiter.holds_other_locks || waiter.is_undecided) &&
+      !has_conflicting_holder(waiter.transaction, waiter.mode))
     grant_waiters();
 }
 
@@ -149,10 +154,29 @@ void Lock::remove_waiter(LockWaiter& waiter) {
 }
 
 // `has_other_locker` only matters under kUpdateLock, so it suffices to set it at the release.
-void Lock::release_lock(const ShardTransaction& transaction) {
+void Lock::remove_holder(const ShardTransaction& transaction) {
   const auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
   if (holder->locker_state.has_explicit_lock()) record_other_locker(transaction);
   holders_.erase(holder);
+}
+
+void Lock::release_lock(const ShardTransaction& transaction) {
+  remove_holder(transaction);
+  grant_waiters();
+}
+
+void Lock::release_to_increments(const ShardTransaction& transaction) {
+  remove_holder(transaction);
+  const bool has_queued_increments =
+      !is_advisory_ && is_hot() && (queued_modes_ & get_mode_bit(kEscrowLock)) != 0;
+  if (has_queued_increments && has_waiters() && !waiters_.front().is_upgrade &&
+      !waiters_.front().is_undecided) {
+    for (auto next = waiters_.begin(); next != waiters_.end();) {
+      LockWaiter& waiter = *next++;
+      if (waiter.mode == kEscrowLock && !has_conflicting_holder(waiter.transaction, waiter.mode))
+        grant_waiter(waiter);
+    }
+  }
   grant_waiters();
 }
 
@@ -168,18 +192,35 @@ void Lock::suspend_holder(const ShardTransaction& transaction) {
   grant_waiters();
 }
 
-bool Lock::has_contenders(size_t count) const {
-  for (auto waiter = waiters_.begin(); count > 0 && waiter != waiters_.end(); ++waiter) --count;
-  for (const auto* holder = holders_.begin(); count > 0 && holder != holders_.end(); ++holder) {
-    if ((holder->modes & get_mode_bit(kEscrowLock)) != 0) --count;
+bool Lock::has_draining_waiter() const {
+  for (const LockWaiter& waiter : waiters_) {
+    if (!waiter.is_undecided && !waiter.is_upgrade) break;
+    if (waiter.is_undecided && waiter.mode != kEscrowLock) return true;
   }
-  return count == 0;
+  return false;
+}
+
+void Lock::wake_draining_waiters() {
+  for (LockWaiter& waiter : waiters_) {
+    if (!waiter.is_decided && !waiter.is_upgrade) break;
+    if (waiter.is_decided) waiter.wakeup.notify_all();
+  }
+}
+
+void Lock::grant_if_decided(LockWaiter& waiter) {
+  if (has_conflicting_holder(waiter.transaction, kEscrowLock) ||
+      std::ranges::any_of(holders_, &Holder::is_suspended) || !(*waiter.is_decided)()) {
+    return;
+  }
+  waiter.mode = kEscrowLock;
+  grant_waiter(waiter);
+  grant_waiters();
 }
 
 bool Lock::can_overtake(const LockWaiter& waiter) const {
   // The request of a suspended escrow holder protects what its increment has reserved.
   if (!has_conflicting_holder(waiter.transaction, waiter.mode))
-    return is_relation_ || is_advisory_ || find_holder(get_mode_bit(kEscrowLock)) == nullptr;
+    return std::ranges::none_of(holders_, &Holder::is_suspended);
   if (waiter.mode == LockMode::kAccessShare) return false;
   // A tentative ACCESS EXCLUSIVE holder already has the catalog entry, so only writers overtake it.
   const LockModes overtakable_modes = waiter.mode <= LockMode::kRowExclusive
@@ -197,6 +238,7 @@ bool Lock::can_overtake(const LockWaiter& waiter) const {
 }
 
 void Lock::overtake_blockers(LockWaiter& waiter) {
+  waiter.has_overtaken = true;
   grant_waiter(waiter);
   grant_waiters();
 }

@@ -5,6 +5,7 @@
 #include <boost/intrusive/list.hpp>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -49,6 +50,12 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
   bool holds_other_locks = false;
   // The transaction was a holder when it queued this request.
   bool is_upgrade = false;
+  // An increment whose result depends on the pending ones. It follows only upgrades and its kind.
+  bool is_undecided = false;
+  // For one that drains its row: whether the increments that are still pending decide it.
+  std::optional<absl::FunctionRef<bool()>> is_decided;
+  // It has been granted ahead of earlier requests, to resolve a cycle.
+  bool has_overtaken = false;
   // How often a later request has been queued directly before this one.
   uint8_t overtaken_count = 0;
   // Identifies this wait in deadlock probes.
@@ -63,6 +70,7 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
 // them. A holder's upgrade waits behind earlier upgrades only. Two kinds of requests overtake a
 // waiter a bounded number of times: those of a row's KEY SHARE holders that block no waiter, and,
 // once the lock has been contended for a while, those of transactions that hold other locks.
+// An undecided increment has already been granted the lock once, and returns to the queue's head.
 class Lock {
  public:
   struct Holder {
@@ -90,6 +98,10 @@ class Lock {
   void enqueue_waiter(LockWaiter& waiter);
   void remove_waiter(LockWaiter& waiter);
   void release_lock(const ShardTransaction& transaction);
+  // The same for a transaction that has ended with a row's exclusive lock. On a hot row, all queued
+  // increments go next, so that a burst of exclusive requests does not split them into small
+  // groups.
+  void release_to_increments(const ShardTransaction& transaction);
   // Returns a holder to the modes that it had before an upgrade.
   void downgrade_lock(const ShardTransaction& transaction, LockModes modes);
   // Makes a holder's escrow lock conflict with nothing until its queued upgrade is granted, so that
@@ -117,8 +129,12 @@ class Lock {
   // Whether many requests have queued since the lock was last free.
   [[nodiscard]] bool is_hot() const;
   [[nodiscard]] bool has_waiters() const { return !waiters_.empty(); }
-  // Whether at least `count` transactions wait for a row lock or hold it in escrow mode.
-  [[nodiscard]] bool has_contenders(size_t count) const;
+  // Whether an undecided increment is waiting for all pending increments to end.
+  [[nodiscard]] bool has_draining_waiter() const;
+  // Follows the end of a pending increment. Such waiters then call grant_if_decided.
+  void wake_draining_waiters();
+  // Grants kEscrowLock instead of the waiter's mode, if `is_decided` and the holders allow that.
+  void grant_if_decided(LockWaiter& waiter);
   [[nodiscard]] const Holders& get_holders() const { return holders_; }
   // Returns the first holder that has one of `modes`, or null.
   [[nodiscard]] ShardTransaction* find_holder(LockModes modes) const;
@@ -139,6 +155,7 @@ class Lock {
                                             AnyLockMode mode) const;
   [[nodiscard]] const LockWaiter* find_conflicting_waiter(AnyLockMode mode) const;
   Waiters::iterator find_queue_position(const LockWaiter& waiter);
+  void remove_holder(const ShardTransaction& transaction);
   void grant_lock(ShardTransaction& transaction, AnyLockMode mode);
   void grant_waiter(LockWaiter& waiter);
   void grant_waiters();

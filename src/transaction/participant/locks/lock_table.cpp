@@ -33,7 +33,7 @@ bool LockTable::release_locks(ShardTransaction& transaction, size_t max_row_coun
   for (; max_row_count > 0 && !transaction.locks.rows.empty(); --max_row_count) {
     const auto row = transaction.locks.rows.back();
     transaction.locks.rows.pop_back();
-    unlock_row(transaction, row);
+    unlock_row(transaction, row, /*has_ended=*/true);
   }
   if (!transaction.locks.rows.empty()) return false;
   release_relation_locks(transaction, 0);
@@ -51,7 +51,7 @@ void LockTable::release_relation_locks(ShardTransaction& transaction, size_t kep
 void LockTable::release_row_lock(ShardTransaction& transaction, RowTable::iterator row) {
   auto& rows = transaction.locks.rows;
   rows.erase(std::prev(std::find(rows.rbegin(), rows.rend(), row).base()));
-  unlock_row(transaction, row);
+  unlock_row(transaction, row, /*has_ended=*/false);
 }
 
 void LockTable::restore_row_lock(ShardTransaction& transaction, RowTable::iterator row,
@@ -60,11 +60,14 @@ void LockTable::restore_row_lock(ShardTransaction& transaction, RowTable::iterat
   row->second.lock.downgrade_lock(transaction, modes);
 }
 
-void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterator row) {
+void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterator row,
+                           bool has_ended) {
   RowEntry& entry = row->second;
   if (entry.escrow) entry.escrow->release_increments(transaction.id);
   if (entry.claims) entry.claims->remove_claims(transaction.id);
-  if (entry.is_writer(transaction)) {
+  if (entry.escrow) entry.lock.wake_draining_waiters();
+  const bool is_writer = entry.is_writer(transaction);
+  if (is_writer) {
     if (!entry.writes.empty()) {
       entry.escrow.reset();
       // The MultiXact of a locker and an updater stays in the version that an abort restores.
@@ -77,7 +80,11 @@ void LockTable::unlock_row(const ShardTransaction& transaction, RowTable::iterat
   }
   std::erase_if(entry.provisional_versions,
                 [&](const auto& version) { return version.writer == &transaction; });
-  entry.lock.release_lock(transaction);
+  if (is_writer && has_ended) {
+    entry.lock.release_to_increments(transaction);
+  } else {
+    entry.lock.release_lock(transaction);
+  }
   if (entry.lock.is_free()) rows_.erase(row);
 }
 

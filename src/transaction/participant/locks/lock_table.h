@@ -11,7 +11,6 @@
 
 #include "common/key_range.h"
 #include "transaction/participant/shard_transaction.h"
-#include "transaction/participant/speculation/hot_row_set.h"
 
 namespace tessera {
 
@@ -46,7 +45,6 @@ class LockTable {
     const auto row = rows_.find(row_id);
     return row != rows_.end() && row->second.lock.is_held_by(transaction);
   }
-  HotRowSet& get_hot_rows() { return hot_rows_; }
   // The entry is created if necessary. The caller must then acquire or wait for its lock.
   RowTable::iterator open_row(RelationId relation_id, std::string_view key);
   Lock& open_relation_lock(RelationId relation_id) {
@@ -79,11 +77,10 @@ class LockTable {
   std::deque<LostSessionLock> lost_session_locks;
 
  private:
-  void unlock_row(const ShardTransaction& transaction, RowTable::iterator row);
+  void unlock_row(const ShardTransaction& transaction, RowTable::iterator row, bool has_ended);
 
   Transactions transactions_;
   RowTable rows_;
-  HotRowSet hot_rows_;
   absl::node_hash_map<RelationId, Lock> relation_locks_;
 };
 

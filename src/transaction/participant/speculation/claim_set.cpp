@@ -6,11 +6,11 @@
 
 namespace tessera {
 
-bool ClaimSet::try_add_claim(TransactionId id, uint32_t command_id, const SpeculationClaim& claim,
-                             const EscrowRow& escrow) {
+bool ClaimSet::admits_claim(TransactionId id, const SpeculationClaim& claim,
+                            const RowBounds& bounds) const {
   const auto is_exceeded = [&](const ColumnLimits& limits) {
-    return is_value_less(escrow.get_lowest()[limits.column_index], limits.lowest) ||
-           is_value_less(limits.highest, escrow.get_highest()[limits.column_index]);
+    return is_value_less(bounds.lowest[limits.column_index], limits.lowest) ||
+           is_value_less(limits.highest, bounds.highest[limits.column_index]);
   };
   for (const Entry& other : entries_) {
     if (other.transaction_id == id) continue;
@@ -18,7 +18,11 @@ bool ClaimSet::try_add_claim(TransactionId id, uint32_t command_id, const Specul
     if ((other.changed_columns & claim.read_columns) != 0) return false;
     if (std::ranges::any_of(other.limits, is_exceeded)) return false;
   }
+  return true;
+}
 
+void ClaimSet::add_claim(TransactionId id, uint32_t command_id, const SpeculationClaim& claim,
+                         const EscrowRow& escrow) {
   Entry entry{id, command_id, claim.changed_columns, claim.read_columns};
   for (size_t index = 0; index < claim.lower_margin.size(); ++index) {
     if (claim.lower_margin[index].is_null()) continue;
@@ -30,8 +34,26 @@ bool ClaimSet::try_add_claim(TransactionId id, uint32_t command_id, const Specul
          std::min(lowest, subtract_amounts(lowest, claim.lower_margin[index]), is_value_less),
          std::max(highest, add_amounts(highest, claim.upper_margin[index]), is_value_less)});
   }
-  entries_.push_back(std::move(entry));
-  return true;
+  const auto own = std::ranges::find(entries_, id, &Entry::transaction_id);
+  if (own == entries_.end()) {
+    entries_.push_back(std::move(entry));
+  } else {
+    own->merge_entry(entry);
+  }
+}
+
+void ClaimSet::Entry::merge_entry(const Entry& later) {
+  changed_columns |= later.changed_columns;
+  read_columns |= later.read_columns;
+  for (const ColumnLimits& added : later.limits) {
+    const auto known = std::ranges::find(limits, added.column_index, &ColumnLimits::column_index);
+    if (known == limits.end()) {
+      limits.push_back(added);
+      continue;
+    }
+    known->lowest = std::max(known->lowest, added.lowest, is_value_less);
+    known->highest = std::min(known->highest, added.highest, is_value_less);
+  }
 }
 
 void ClaimSet::remove_claims(TransactionId id) {

@@ -15,10 +15,12 @@ namespace tessera {
 // claim's own transaction. So each statement has the same result in every commit order.
 class ClaimSet {
  public:
-  // `escrow` already has the increment that `claim` belongs to. Returns false, and adds nothing, if
-  // that increment violates the invariant.
-  bool try_add_claim(TransactionId id, uint32_t command_id, const SpeculationClaim& claim,
-                     const EscrowRow& escrow);
+  // Returns whether the increment of `claim`, which would lead to `bounds`, keeps the invariant.
+  [[nodiscard]] bool admits_claim(TransactionId id, const SpeculationClaim& claim,
+                                  const RowBounds& bounds) const;
+  // `escrow` already has that increment.
+  void add_claim(TransactionId id, uint32_t command_id, const SpeculationClaim& claim,
+                 const EscrowRow& escrow);
   void remove_claims(TransactionId id);
   // Returns the command of the earliest claim of `id`, if it has one.
   [[nodiscard]] std::optional<uint32_t> find_first_command(TransactionId id) const;
@@ -30,14 +32,17 @@ class ClaimSet {
     Value highest;
   };
   struct Entry {
+    void merge_entry(const Entry& later);
+
     TransactionId transaction_id = 0;
+    // That of the transaction's first claim.
     uint32_t command_id = 0;
     ColumnMask changed_columns = 0;
     ColumnMask read_columns = 0;
     std::vector<ColumnLimits> limits{};
   };
 
-  // Oldest first.
+  // One for each transaction, oldest first.
   std::vector<Entry> entries_;
 };
 
