@@ -13,6 +13,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [snapshots-and-deadlocks](snapshots-and-deadlocks.md) | Snapshots come from the workers' clocks, and probes find deadlocks. |
 | [time-intervals](time-intervals.md) | Snapshots come from a clock while all workers hold a time lease. |
 | [confirmation-rounds](confirmation-rounds.md) | A current read or an uncommitted write waits for a round trip to a follower, which a loop's requests share. |
+| [timestamp-quorum](timestamp-quorum.md) | A majority of five members replicates the highest timestamp. No transaction uses it yet. |
 | [clocks](clocks.md) | Peers grant leases together with timestamp ceilings. |
 | [serializable](serializable.md) | SERIALIZABLE validates its reads at commit. |
 | [id-ranges](id-ranges.md) | Only reserved ranges of transaction ids get verdicts. |

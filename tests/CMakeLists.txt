@@ -30,6 +30,8 @@ add_tessera_test(replication_simulation simulation/replication
   tessera_replication ${simulated_node})
 add_tessera_test(controller_simulation simulation/controller
   tessera_controller tessera_simulated_runtime tessera_simulated_metadata)
+add_tessera_test(quorum_simulation simulation/quorum PARTS 2
+  tessera_metadata tessera_simulated_runtime)
 add_tessera_test(bench unit/bench tessera_bench)
 add_tessera_test(backup unit/backup PARTS 1 tessera_backup)
 # CTest starts the tests in this order, and those of model_test are the longest.

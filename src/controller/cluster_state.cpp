@@ -73,6 +73,7 @@ proto::ClusterMapDelta build_map_delta(const ClusterState& state, uint64_t base_
   delta.set_version(state.version);
   delta.set_skipped_id_block(state.skipped_id_block);
   delta.set_is_standby(state.is_standby);
+  *delta.mutable_quorum() = state.quorum;
   delta.set_departure_version(state.departure_version);
   delta.set_shard_count(state.shards.size());
   delta.set_cluster_id(state.cluster_id);
@@ -118,6 +119,7 @@ MetadataRecords encode_state(const ClusterState& state, const std::string& key_p
   header.set_max_id_block(state.max_id_block);
   header.set_skipped_id_block(state.skipped_id_block);
   header.set_is_standby(state.is_standby);
+  *header.mutable_quorum() = state.quorum;
   header.set_shard_count(state.shards.size());
   header.set_cluster_id(state.cluster_id);
   write_cluster_versions(state, header);
@@ -164,7 +166,8 @@ ClusterState decode_state(const MetadataRecords& records, const std::string& key
                      .failover_version = header.map_version(),
                      .max_move_id = header.max_move_id(),
                      .max_operation_id = header.max_operation_id(),
-                     .is_balancing_paused = header.is_balancing_paused()};
+                     .is_balancing_paused = header.is_balancing_paused(),
+                     .quorum = header.quorum()};
   adopt_cluster_versions(header, state);
   // Releases 0.1 and 0.2 stored no history.
   record_map(state.history, state.term_token, state.version);

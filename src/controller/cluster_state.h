@@ -53,6 +53,7 @@ struct ClusterState {
   // See ClusterMap.
   ClusterVersion cluster_version = ClusterVersion::kUnassigned;
   ClusterVersion required_version = ClusterVersion::kUnassigned;
+  proto::QuorumState quorum{};
 };
 
 template <typename Message>

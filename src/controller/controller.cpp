@@ -21,6 +21,7 @@
 #include "controller/leading_clock_tracker.h"
 #include "controller/metadata_recovery.h"
 #include "controller/node_monitor.h"
+#include "controller/quorum_service.h"
 #include "controller/state_planner.h"
 #include "controller/stored_state.h"
 #include "controller/zone_spread.h"
@@ -150,7 +151,11 @@ class Controller::Service {
             rpc_node_, state_, monitor_,
             [this] { return is_leader() && monitor_.has_initial_reports(state_); },
             [this] { request_change(); }),
-        automatic_balancer_(rpc_node_, state_, monitor_, [this] { return is_leader(); }) {
+        automatic_balancer_(rpc_node_, state_, monitor_, [this] { return is_leader(); }),
+        quorum_service_(
+            rpc_node_, state_,
+            [this] { return is_leader() && monitor_.has_initial_reports(state_); },
+            [this] { request_change(); }) {
     rpc_node_.register_handler<proto::NodeHeartbeatRequest>(
         [this](const proto::NodeHeartbeatRequest& heartbeat, RpcCaller caller) {
           rpc_node_.send_response(caller, handle_heartbeat(heartbeat, caller.connection_id));
@@ -273,6 +278,7 @@ class Controller::Service {
       co_return false;
     }
     automatic_balancer_.enqueue_moves(change);
+    quorum_service_.apply_plan(change);
     if (!change.is_changed) {
       if (!election_.needs_renewal()) co_return true;
       co_return co_await write_records({});
@@ -513,6 +519,7 @@ class Controller::Service {
   ConfirmationHistory confirmation_history_;
   AdminService admin_service_;
   AutomaticBalancer automatic_balancer_;
+  QuorumService quorum_service_;
 };
 
 Controller::Controller(Runtime& runtime, MetadataStore& metadata_store,

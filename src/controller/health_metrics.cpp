@@ -22,6 +22,14 @@ void update_health_metrics(const ClusterState& state, const proto::ClusterStatus
   set_gauge("active_moves", "Shard moves that are queued or running.", state.active_moves.size());
   set_gauge("balancing_paused", "1 while automatic balancing is paused.",
             state.is_balancing_paused ? 1 : 0);
+  const proto::QuorumGeneration& generation = state.quorum.generation();
+  set_gauge("quorum_generation", "The generation of the timestamp quorum.", generation.number());
+  set_gauge("quorum_members", "Members of the timestamp quorum.", generation.members_size());
+  set_gauge("live_quorum_members", "Members of the timestamp quorum whose nodes are alive.",
+            std::ranges::count_if(generation.members(), [&](const proto::QuorumProcess& member) {
+              const auto node = state.nodes.find(member.node_id());
+              return node != state.nodes.end() && node->second.is_alive();
+            }));
   set_gauge("cluster_version", "The cluster version.", status.cluster_version());
   set_gauge("upgraded_nodes", "Live workers and coordinators that support a higher version.",
             std::ranges::count_if(state.nodes, [&](const auto& entry) {

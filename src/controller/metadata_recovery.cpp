@@ -10,6 +10,8 @@
 #include "controller/replica_count.h"
 #include "controller/worker_succession.h"
 
+#include "controller/quorum_service.h"
+
 namespace tessera {
 namespace {
 
@@ -83,6 +85,7 @@ void adopt_nodes(StateChange& change, const proto::ClusterMapDelta& map) {
   if (state.cluster_id != map.cluster_id()) return;
   if (map.skipped_id_block() > state.skipped_id_block) state.is_standby = map.is_standby();
   state.skipped_id_block = std::max(state.skipped_id_block, map.skipped_id_block());
+  if (is_later_quorum_state(map.quorum(), state.quorum)) state.quorum = map.quorum();
   for (const proto::ClusterNodeRecord& node : map.nodes()) {
     adopt_node(node, map.history(), state.nodes[node.id()]);
     // A process can have registered before any node has reported its predecessor.

@@ -28,6 +28,7 @@
 #include "coordinator/state/session_identity.h"
 #include "coordinator/state/settings.h"
 #include "coordinator/state/stored_settings.h"
+#include "metadata/quorum/quorum_member.h"
 #include "metadata/time/snapshot_window_poller.h"
 #include "metadata/time/wall_clocks.h"
 #include "pgwire/server.h"
@@ -74,6 +75,7 @@ struct Coordinator::Components {
   SharedMemoryPool idle_statement_pool{options.statement_memory_size / 8};
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
+  std::optional<QuorumMember> quorum_member;
   std::unique_ptr<IdBlockClient> id_allocator;
   std::unique_ptr<SnapshotWindowPoller> window_poller;
   std::deque<ResolvedTimestampTracker> resolved_timestamps;
@@ -93,6 +95,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
   rpc_server = create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
   cluster_client =
       create_cluster_client(runtime, *rpc_server, NodeRole::kCoordinator, options.node);
+  components_->quorum_member.emplace(rpc_server->get_monitor_node(), /*file_system=*/nullptr);
   components_->id_allocator = std::make_unique<IdBlockClient>(runtime.get_loop(0), *cluster_client);
   IdBlockClient& id_allocator = *components_->id_allocator;
   auto& window_poller = components_->window_poller;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,10 @@
 #include "common/ids.h"
 
 namespace tessera {
+
+namespace proto {
+class QuorumState;
+}  // namespace proto
 
 enum class NodeRole : uint8_t { kWorker, kCoordinator, kController };
 
@@ -112,6 +117,8 @@ struct ClusterMap {
   ClusterVersion cluster_version = ClusterVersion::kUnassigned;
   // A process must support this version. It exceeds `cluster_version` during a finalization.
   ClusterVersion required_version = ClusterVersion::kUnassigned;
+  // The record of the timestamp quorum. Null before the first map.
+  std::shared_ptr<const proto::QuorumState> quorum{};
 };
 
 // False if so many replicas of the shard are down or not current that no failover can restore it.

@@ -34,6 +34,7 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
   map.departure_version = delta.departure_version();
   map.skipped_id_block = delta.skipped_id_block();
   map.is_standby = delta.is_standby();
+  map.quorum = std::make_shared<const proto::QuorumState>(delta.quorum());
   map.cluster_version = decode_cluster_version(delta.cluster_version());
   map.required_version = decode_cluster_version(delta.required_cluster_version());
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {
@@ -94,6 +95,7 @@ void merge_map_delta(const proto::ClusterMapDelta& delta, proto::SavedClusterMap
   map.set_departure_version(delta.departure_version());
   map.set_skipped_id_block(delta.skipped_id_block());
   map.set_is_standby(delta.is_standby());
+  *map.mutable_quorum() = delta.quorum();
   map.set_cluster_version(delta.cluster_version());
   map.set_required_cluster_version(delta.required_cluster_version());
   map.set_shard_count(delta.shard_count());

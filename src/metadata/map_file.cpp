@@ -103,6 +103,7 @@ bool must_save_delta(const proto::ClusterMapDelta& delta, const proto::ClusterMa
   // The skipped versions can have added a replica here and removed it again.
   if (delta.version() != whole_map.version() + 1 || !delta.nodes().empty() ||
       whole_map.shards().empty() || delta.skipped_id_block() != whole_map.skipped_id_block() ||
+      delta.quorum().SerializeAsString() != whole_map.quorum().SerializeAsString() ||
       delta.required_cluster_version() != whole_map.required_cluster_version())
     return true;
   return std::ranges::any_of(delta.shards(), [&](const proto::ClusterShardRecord& shard) {

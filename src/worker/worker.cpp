@@ -5,6 +5,7 @@
 
 #include "changes/change_service.h"
 #include "changes/notification_relay.h"
+#include "metadata/quorum/quorum_member.h"
 #include "metadata/time/wall_clocks.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "sql/routines/pure_calls.h"
@@ -52,6 +53,7 @@ struct Worker::Components {
   std::deque<DiskWatchdog> disk_watchdogs;
   std::unique_ptr<ReplicationService> replication;
   std::unique_ptr<TimeLeaseService> time_leases;
+  std::optional<QuorumMember> quorum_member;
 
   void update_leading_clock(size_t loop_index) {
     const ChangeRetention& retention =
@@ -135,6 +137,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
   parts.time_leases =
       std::make_unique<TimeLeaseService>(runtime, parts.rpc_server->get_monitor_node(),
                                          parts.cluster_client->get_view(0), *parts.replication);
+  parts.quorum_member.emplace(parts.rpc_server->get_monitor_node(), &runtime.get_file_system());
 }
 
 Worker::~Worker() = default;

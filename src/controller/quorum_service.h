@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "controller/state_change.h"
+#include "metadata/quorum/generation_planner.h"
+
+namespace tessera {
+
+// Returns whether `first` is a later record of the timestamp quorum than `second`.
+bool is_later_quorum_state(const proto::QuorumState& first, const proto::QuorumState& second);
+
+// Runs the GenerationPlanner on the leader, beside the planning of other changes.
+class QuorumService {
+ public:
+  // `state` is always a durable one. `request_change` makes the controller call apply_plan soon.
+  QuorumService(RpcNode& rpc_node, const ClusterState& state, std::function<bool()> is_leader,
+                std::function<void()> request_change);
+
+  // Adds the planned record to `change`, if it follows the record that `change` has.
+  void apply_plan(StateChange& change);
+
+ private:
+  struct Plan {
+    proto::QuorumState previous;
+    proto::QuorumState next;
+  };
+
+  Task<> run_planner();
+  // Returns the highest clock of the shards' primaries, or nullopt unless all of them serve.
+  Task<std::optional<Timestamp>> fetch_shard_timestamp();
+
+  RpcNode& rpc_node_;
+  const ClusterState& state_;
+  std::function<bool()> is_leader_;
+  std::function<void()> request_change_;
+  GenerationPlanner planner_;
+  // The planner's input.
+  ClusterMap map_;
+  std::optional<Plan> plan_;
+};
+
+}  // namespace tessera

@@ -1,0 +1,129 @@
+#include "simulation/quorum/quorum_test_cluster.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "metadata/quorum/generation_planner.h"
+#include "metadata/quorum/quorum_member.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kPlanningInterval = 100ms;
+
+RpcNode& start_rpc_node(SimulatedProcess& process) {
+  return process.own_object(create_rpc_server(process, process.get_name() + ":1", "test"))
+      .get_node(0);
+}
+
+}  // namespace
+
+QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count) : simulator(seed) {
+  reference_process_ = &simulator.add_process("reference");
+  for (size_t index = 0; index < worker_count; ++index) {
+    const std::string name = fmt::format("worker-{}", index);
+    map.nodes[get_node_id(index)] = {.id = get_node_id(index),
+                                     .name = name,
+                                     .rpc_address = name + ":1",
+                                     .zone = fmt::format("zone-{}", index % 3),
+                                     .is_alive = true};
+    workers.push_back(&simulator.add_process(name));
+    workers.back()->start_role([](SimulatedProcess& process) {
+      return std::make_unique<QuorumMember>(start_rpc_node(process), &process.get_file_system());
+    });
+  }
+  for (size_t index = 0; index < kClientCount; ++index) {
+    Client& client =
+        clients.emplace_back(Client{&simulator.add_process(fmt::format("client-{}", index))});
+    client.process->start_role([&client](SimulatedProcess& process) {
+      RpcNode& rpc_node = start_rpc_node(process);
+      auto quorum = std::make_unique<QuorumClient>(rpc_node);
+      client.quorum = quorum.get();
+      rpc_node.register_handler<proto::QuorumState>(
+          [&client](const proto::QuorumState& record, RpcCaller) {
+            client.quorum->set_state(record);
+          });
+      return quorum;
+    });
+  }
+  // Otherwise the first generation can lack the workers that are still syncing their disks.
+  simulator.run_for(10ms);
+  for (size_t index = 0; index < 2; ++index) {
+    controllers.push_back(&simulator.add_process(fmt::format("controller-{}", index)));
+    controllers.back()->start_role([this](SimulatedProcess& process) {
+      process.get_loop(0).spawn_task(run_controller(start_rpc_node(process)));
+      return nullptr;
+    });
+  }
+  if (!wait_for_generation(1)) throw std::runtime_error("generation 1 has not started");
+}
+
+Task<> QuorumTestCluster::run_controller(RpcNode& rpc_node) {
+  EventLoop& loop = rpc_node.get_loop();
+  GenerationPlanner planner(rpc_node, {.member_loop_index = 0, .fetch_shard_ceiling = [this] {
+                                         return fetch_shard_ceiling();
+                                       }});
+  while (true) {
+    const proto::QuorumState stored_state = state;
+    const ClusterMap stored_map = map;
+    const uint64_t version = state_version_;
+    for (const Client& client : clients)
+      rpc_node.get_peer(client.process->get_name() + ":1", 0).send_message(stored_state);
+    const auto next_state = co_await planner.plan_next_state(stored_state, stored_map);
+    // The write to the metadata store.
+    co_await loop.sleep_for(next_state ? simulator.generate_duration(0ms, 20ms)
+                                       : kPlanningInterval);
+    if (!next_state || version != state_version_) continue;
+    if (next_state->shard_recovery_generation() != state.shard_recovery_generation())
+      shard_recovery_generations.push_back(next_state->shard_recovery_generation());
+    state = *next_state;
+    ++state_version_;
+  }
+}
+
+void QuorumTestCluster::replace_disk(size_t worker_index, const SimulatedDisk::Image& image) {
+  workers[worker_index]->crash_process();
+  workers[worker_index]->get_disk().restore_image(image);
+  workers[worker_index]->restart_process();
+}
+
+void QuorumTestCluster::crash_controllers() {
+  for (SimulatedProcess* controller : controllers) controller->crash_process();
+}
+
+void QuorumTestCluster::restart_controllers() {
+  for (SimulatedProcess* controller : controllers) controller->restart_process();
+}
+
+bool QuorumTestCluster::wait_for_generation(uint64_t number, Duration timeout) {
+  const auto has_generation = [&](const Client& client) {
+    return client.quorum->get_generation_number() >= number;
+  };
+  return simulator.run_until(
+      [&] {
+        return state.generation().number() >= number &&
+               std::ranges::all_of(clients, has_generation);
+      },
+      timeout);
+}
+
+std::optional<QuorumValues> QuorumTestCluster::fetch_bound(size_t client_index, Duration timeout) {
+  const Client& client = clients[client_index];
+  const RoundNumber round_number = client.quorum->request_round();
+  return simulator.run_task(
+      client.get_loop(),
+      client.quorum->wait_for_bound(round_number, client.get_loop().get_time() + timeout));
+}
+
+bool QuorumTestCluster::make_stable(size_t client_index, QuorumValues values, Duration timeout) {
+  const Client& client = clients[client_index];
+  return simulator.run_task(client.get_loop(), client.quorum->wait_until_stable(
+                                                   values, client.get_loop().get_time() + timeout));
+}
+
+Timestamp QuorumTestCluster::get_wall_time(Duration offset) {
+  return reference_process_->get_loop(0).get_wall_time() + offset.count();
+}
+
+}  // namespace tessera
