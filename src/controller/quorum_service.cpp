@@ -56,6 +56,7 @@ Task<> QuorumService::run_planner() {
   TimePoint next_time;
   while (true) {
     co_await loop.sleep_for(kMonitorTickInterval);
+    client_->set_state(state_.quorum);
     if (!is_leader_() || state_.shards.empty()) continue;
     if (std::exchange(map_version, state_.version) != state_.version &&
         std::exchange(inputs, list_planner_inputs(state_)) != inputs) {

@@ -5,6 +5,7 @@
 
 #include "controller/state_change.h"
 #include "metadata/quorum/generation_planner.h"
+#include "metadata/quorum/quorum_client.h"
 
 namespace tessera {
 
@@ -18,6 +19,8 @@ class QuorumService {
   QuorumService(RpcNode& rpc_node, const ClusterState& state, std::function<bool()> is_leader,
                 std::function<void()> request_change);
 
+  // The client of the leader. Its rounds wait until the first generation is stored.
+  QuorumClient& get_client() { return *client_; }
   // Adds the planned record to `change`, if it follows the record that `change` has.
   void apply_plan(StateChange& change);
 
@@ -35,6 +38,7 @@ class QuorumService {
   const ClusterState& state_;
   std::function<bool()> is_leader_;
   std::function<void()> request_change_;
+  std::unique_ptr<QuorumClient> client_ = create_quorum_client(rpc_node_);
   GenerationPlanner planner_;
   // The planner's input.
   ClusterMap map_;

@@ -82,6 +82,7 @@ void ClusterView::install_map(std::shared_ptr<const ClusterMap> map, NodeId loca
   primary_peers_.assign(map_->shards.size(), nullptr);
   rpc_node_.set_node_ids(local_node_id, list_failed_coordinators(*map_));
   update_map_metrics(*map_, local_node_id);
+  if (map_->quorum) quorum_->set_state(*map_->quorum);
   for (Callback& listener : listeners_) listener();
   changed_.notify_all();
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/cluster_map.h"
+#include "metadata/quorum/quorum_client.h"
 #include "rpc/rpc_node.h"
 #include "runtime/wait_queue.h"
 
@@ -18,7 +19,12 @@ inline constexpr Duration kDepartureGracePeriod = 3s;
 // One event loop's copy of the cluster map, which can be stale. Not thread-safe.
 class ClusterView {
  public:
-  explicit ClusterView(RpcNode& rpc_node) : rpc_node_(rpc_node) {}
+  explicit ClusterView(RpcNode& rpc_node) : ClusterView(rpc_node, create_quorum_client(rpc_node)) {}
+  ClusterView(RpcNode& rpc_node, std::unique_ptr<QuorumClient> quorum)
+      : rpc_node_(rpc_node), quorum_(std::move(quorum)) {}
+
+  // This loop's client of the timestamp quorum that the map names.
+  [[nodiscard]] QuorumClient& get_quorum() const { return *quorum_; }
 
   // False until this process has registered and the shards have been placed. The getters below
   // require true.
@@ -72,6 +78,7 @@ class ClusterView {
   [[nodiscard]] TimePoint get_time() const { return rpc_node_.get_loop().get_time(); }
 
   RpcNode& rpc_node_;
+  std::unique_ptr<QuorumClient> quorum_;
   std::shared_ptr<const ClusterMap> map_;
   NodeId local_node_id_ = 0;
   uint64_t local_incarnation_ = 0;

@@ -3,235 +3,39 @@
 #include <algorithm>
 
 namespace tessera {
-namespace {
 
-constexpr Duration kMinRoundInterval = 20us;
-// The bounds of the time after which a round is repeated, since its messages can be lost.
-constexpr Duration kMinRoundRetryDelay = 2ms;
-constexpr Duration kMaxRoundRetryDelay = 100ms;
-constexpr Duration kShortestRoundLifetime = 1s;
-constexpr Duration kSealRetryDelay = 50ms;
-constexpr Duration kSealCallTimeout = 1s;
-// A member whose connection has this backlog gets no further requests.
-constexpr size_t kMaxMemberBacklogBytes = size_t{64} << 10;
-
-}  // namespace
-
-QuorumClient::QuorumClient(RpcNode& rpc_node) : rpc_node_(rpc_node), loop_(rpc_node.get_loop()) {
-  rpc_node.register_handler<proto::QuorumRoundReply>(
-      [this](const proto::QuorumRoundReply& reply, RpcCaller /*caller*/) { handle_reply(reply); });
+void QuorumClient::add_waiter(Awaiter& waiter) {
+  waiters_.push_back(waiter);
+  start_deadline_timer(waiter.deadline_);
 }
 
-void QuorumClient::set_state(const proto::QuorumState& state) {
-  if (state.generation().number() <= get_generation_number()) return;
-  if (state.shard_recovery_generation() > get_generation_number()) {
-    // Such a start covers only the timestamps that the shards know of.
-    stable_values_.lower_to({state.shard_recovery_timestamp(), state.shard_recovery_timestamp()});
-  }
-  state_ = state;
-  known_values_.raise_to(get_start_values(state));
-  seals_.reset();
-  peers_.clear();
-  for (const proto::QuorumProcess& member : state.generation().members())
-    peers_.push_back(&rpc_node_.get_peer(member.address(), member.loop_index()));
-  median_clock_.reset_members(peers_.size());
-  progress_time_ = loop_.get_time();
-  // The rounds in flight no longer count.
-  if (requested_round_ > finished_round_ || !stable_values_.is_at_least(awaited_values_))
-    request_round(RoundPriority::kUrgent);
-}
-
-RoundNumber QuorumClient::request_round(RoundPriority priority) {
-  if (requested_round_ != next_round_ || priority == RoundPriority::kUrgent) {
-    requested_round_ = next_round_;
-    is_urgent_ |= priority == RoundPriority::kUrgent;
-    schedule_round();
-  }
-  return requested_round_;
-}
-
-std::optional<QuorumValues> QuorumClient::find_bound(RoundNumber round_number) const {
-  if (round_number > finished_round_) return std::nullopt;
-  // If a later round has reused the slot, its bound is fresh too.
-  return slots_[round_number % kRoundSlotCount].bound;
-}
-
-Task<std::optional<QuorumValues>> QuorumClient::wait_for_bound(RoundNumber round_number,
-                                                               TimePoint deadline) {
-  while (round_number > finished_round_) {
-    if (!co_await get_slot(round_number).waiters.wait_for_notification(loop_, deadline)) break;
-  }
-  co_return find_bound(round_number);
-}
-
-void QuorumClient::request_stability(const QuorumValues& values, RoundPriority priority) {
-  if (stable_values_.is_at_least(values)) return;
-  awaited_values_.raise_to(values);
-  // A round's lowest values are at least its proposal.
-  if (!last_proposal_.is_at_least(values)) {
-    request_round(priority);
-  } else {
-    schedule_round();
-  }
-}
-
-Task<bool> QuorumClient::wait_until_stable(QuorumValues values, TimePoint deadline) {
-  request_stability(values);
-  while (!stable_values_.is_at_least(values)) {
-    if (!co_await stability_waiters_.wait_for_notification(loop_, deadline)) break;
-  }
-  co_return stable_values_.is_at_least(values);
-}
-
-Timestamp QuorumClient::compute_hint() const {
-  // Hints return as awaited timestamps. The margin is below a round and is not added to those, so
-  // timestamps that are ahead of the wall clocks advance more slowly than the clocks.
-  const Timestamp margin = std::min(shortest_round_ / 2, kMaxHintMargin).count();
-  const Timestamp base =
-      std::max(known_values_.timestamp, median_clock_.estimate_wall_time(loop_.get_time()));
-  return std::max(base + margin, awaited_values_.timestamp);
-}
-
-TimePoint QuorumClient::compute_send_time() const {
-  const bool is_waiting =
-      requested_round_ > finished_round_ || !stable_values_.is_at_least(awaited_values_);
-  if (!is_waiting || peers_.empty()) return TimePoint::max();
-  if (is_urgent_ || next_round_ == 1) return TimePoint::min();
-  Duration interval = std::max({shortest_round_ / 2, load_interval_, kMinRoundInterval});
-  if (requested_round_ != next_round_) interval = std::max(interval * 8, kMinRoundRetryDelay);
-  // The backoff limits the rounds in flight while no majority replies.
-  if (finished_round_ + 1 != next_round_)
-    interval = std::max(interval, (last_send_time_ - progress_time_) / 4);
-  return last_send_time_ + std::min(interval, kMaxRoundRetryDelay);
-}
-
-void QuorumClient::schedule_round() {
-  const TimePoint send_time = compute_send_time();
-  if (is_send_deferred_ || send_time == TimePoint::max()) return;
-  if (send_time <= loop_.get_time()) {
-    // All requests of this loop iteration share the round.
-    is_send_deferred_ = true;
-    loop_.defer_callback([this] {
-      is_send_deferred_ = false;
-      send_round_if_due();
-    });
-  } else if (send_time < timer_deadline_) {
-    loop_.cancel_timer(timer_id_);
-    timer_deadline_ = send_time;
-    timer_id_ = loop_.start_timer(send_time, [this] {
-      timer_id_ = 0;
-      timer_deadline_ = TimePoint::max();
-      send_round_if_due();
-    });
-  }
-}
-
-void QuorumClient::send_round_if_due() {
-  if (compute_send_time() <= loop_.get_time()) send_round();
-  schedule_round();
-}
-
-void QuorumClient::send_round() {
+void QuorumClient::resume_waiters() {
   const TimePoint now = loop_.get_time();
-  if (finished_round_ + 1 == next_round_) progress_time_ = now;
-  last_send_time_ = now;
-  last_proposal_.raise_to(known_values_);
-  last_proposal_.raise_to(awaited_values_);
-  last_proposal_.raise_to({.timestamp = median_clock_.estimate_wall_time(now)});
-  const RoundNumber number = next_round_++;
-  get_slot(number).round = {.number = number,
-                            .generation_number = get_generation_number(),
-                            .send_time = now,
-                            .lowest_values = {kMaxTimestamp, kMaxTimestamp}};
-  proto::QuorumRoundRequest request;
-  request.set_generation_number(get_generation_number());
-  request.set_round_number(number);
-  last_proposal_.write_message(request);
-  for (int index = 0; index < state_.generation().members_size(); ++index) {
-    if (peers_[index]->get_queued_byte_count() > kMaxMemberBacklogBytes) continue;
-    request.set_member_index(index);
-    request.set_process_id(state_.generation().members(index).process_id());
-    if (is_urgent_) loop_.expedite_next_message();
-    peers_[index]->send_message(request);
+  TimePoint deadline = TimePoint::max();
+  for (auto iterator = waiters_.begin(); iterator != waiters_.end();) {
+    Awaiter& waiter = *iterator++;
+    if (!waiter.await_ready()) {
+      if (now < waiter.deadline_) {
+        deadline = std::min(deadline, waiter.deadline_);
+        continue;
+      }
+      waiter.has_timed_out_ = true;
+    }
+    waiter.unlink();
+    loop_.schedule_coroutine(waiter.handle_);
   }
-  is_urgent_ = false;
+  start_deadline_timer(deadline);
 }
 
-void QuorumClient::handle_reply(const proto::QuorumRoundReply& reply) {
-  if (reply.has_seal()) {
-    handle_seal(reply.seal());
-    return;
-  }
-  Round& round = get_slot(reply.round_number()).round;
-  if (round.number != reply.round_number() || round.generation_number != get_generation_number() ||
-      reply.member_index() >= peers_.size()) {
-    return;
-  }
-  const TimePoint now = loop_.get_time();
-  median_clock_.add_sample(reply.member_index(), reply.wall_time(), round.send_time, now);
-  if (round.number <= finished_round_) return;
-  const auto values = QuorumValues::read_message(reply);
-  round.responders.set(reply.member_index());
-  round.highest_values.raise_to(values);
-  round.lowest_values.lower_to(values);
-  round.min_interval = std::max(round.min_interval, Duration(reply.min_interval_ns()));
-  if (round.responders.count() >= get_quorum_majority(peers_.size())) finish_round(round, now);
-}
-
-void QuorumClient::finish_round(const Round& round, TimePoint now) {
-  // The round is fresh for everything that waits for an earlier one.
-  const RoundNumber round_count =
-      std::min<RoundNumber>(round.number - finished_round_, kRoundSlotCount);
-  for (RoundNumber number = round.number - round_count + 1; number <= round.number; ++number) {
-    get_slot(number).bound = round.highest_values;
-    get_slot(number).waiters.notify_all();
-  }
-  finished_round_ = round.number;
-  known_values_.raise_to(round.highest_values);
-  stable_values_.raise_to(round.lowest_values);
-  stability_waiters_.notify_all();
-
-  const Duration duration = now - round.send_time;
-  if (shortest_round_ == Duration::zero() || duration <= shortest_round_) {
-    shortest_round_ = duration;
-    shortest_round_time_ = now;
-  } else if (now - shortest_round_time_ > kShortestRoundLifetime) {
-    // One slow round must not set the interval and the margin.
-    shortest_round_ = std::min(duration, shortest_round_ * 2);
-    shortest_round_time_ = now;
-  }
-  load_interval_ = round.min_interval;
-  progress_time_ = now;
-  schedule_round();
-}
-
-void QuorumClient::handle_seal(const proto::QuorumState& seal) {
-  // A seal is a record that the controller has stored, so it can also be that of a later
-  // generation.
-  set_state(seal);
-  if (seal.generation().number() != get_generation_number()) return;
-  if (!seals_) {
-    seals_.emplace(seal);
-  } else if (loop_.get_time() < next_seal_time_) {
-    return;
-  }
-  next_seal_time_ = loop_.get_time() + kSealRetryDelay;
-  send_seals();
-}
-
-void QuorumClient::send_seals() {
-  proto::QuorumStatusRequest request;
-  *request.mutable_seal() = seals_->get_seal();
-  for (int index = 0; index < state_.generation().members_size(); ++index) {
-    peers_[index]->start_call<proto::QuorumStatusResponse>(
-        request, kSealCallTimeout,
-        [this, index,
-         number = get_generation_number()](const RpcResult<proto::QuorumStatusResponse>& result) {
-          if (result.error || number != get_generation_number()) return;
-          seals_->add_status(index, result.response);
-          if (seals_->has_majority()) set_state(seals_->make_next_state());
-        });
-  }
+void QuorumClient::start_deadline_timer(TimePoint deadline) {
+  if (deadline >= earliest_deadline_) return;
+  loop_.cancel_timer(deadline_timer_id_);
+  earliest_deadline_ = deadline;
+  deadline_timer_id_ = loop_.start_timer(deadline, [this] {
+    deadline_timer_id_ = 0;
+    earliest_deadline_ = TimePoint::max();
+    resume_waiters();
+  });
 }
 
 }  // namespace tessera

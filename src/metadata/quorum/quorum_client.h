@@ -1,18 +1,21 @@
 #pragma once
 
-#include <array>
-#include <bitset>
-#include <optional>
-#include <vector>
+#include <boost/intrusive/list.hpp>
 
-#include "metadata/quorum/median_clock.h"
-#include "metadata/quorum/quorum.pb.h"
+#include <coroutine>
+#include <memory>
+#include <optional>
+
 #include "metadata/quorum/quorum_values.h"
-#include "metadata/quorum/seal_counter.h"
-#include "rpc/rpc_node.h"
-#include "runtime/wait_queue.h"
+#include "runtime/event_loop.h"
 
 namespace tessera {
+
+namespace proto {
+class QuorumState;
+}
+class QuorumMember;
+class RpcNode;
 
 // Counts the rounds of one QuorumClient, from 1.
 using RoundNumber = uint64_t;
@@ -25,106 +28,120 @@ enum class RoundPriority : uint8_t {
 
 inline constexpr Duration kMaxHintMargin = 2ms;
 
-// Runs the rounds of the timestamp quorum. A round asks all members, and ends with the first
-// majority. Its bound is their highest value. Their lowest value is stable: every round of any
-// client that is sent later has at least that bound.
-//
-// An RpcNode has at most one client, which runs on its loop and must live until that loop stops.
+// Runs the rounds of the timestamp quorum for one event loop. A round asks all members, and ends
+// with the first majority. Its bound is their highest value. Their lowest value is stable: every
+// round of any client that is sent later has at least that bound.
 class QuorumClient {
  public:
-  explicit QuorumClient(RpcNode& rpc_node);
+  // Yields false if the deadline passes first. It allocates nothing and has no timer of its own.
+  class [[nodiscard]] Awaiter : public boost::intrusive::list_base_hook<
+                                    boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+   public:
+    Awaiter(QuorumClient& client, RoundNumber round_number, QuorumValues values, TimePoint deadline)
+        : client_(client), round_number_(round_number), values_(values), deadline_(deadline) {}
+    Awaiter(const Awaiter&) = delete;
+    Awaiter& operator=(const Awaiter&) = delete;
 
-  // Passes the controller's record. One of an earlier generation is ignored.
-  void set_state(const proto::QuorumState& state);
+    [[nodiscard]] bool await_ready() const {
+      return round_number_ <= client_.finished_round_ && client_.is_stable(values_);
+    }
+    void await_suspend(std::coroutine_handle<> handle) {
+      handle_ = handle;
+      client_.add_waiter(*this);
+    }
+    [[nodiscard]] bool await_resume() const { return !has_timed_out_; }
+
+   protected:
+    friend class QuorumClient;
+
+    QuorumClient& client_;
+    RoundNumber round_number_;
+    QuorumValues values_;
+    TimePoint deadline_;
+    std::coroutine_handle<> handle_;
+    bool has_timed_out_ = false;
+  };
+  // Yields nullopt if the deadline passes first.
+  class [[nodiscard]] BoundAwaiter : public Awaiter {
+   public:
+    using Awaiter::Awaiter;
+    [[nodiscard]] std::optional<QuorumValues> await_resume() const {
+      return client_.find_bound(round_number_);
+    }
+  };
+
+  explicit QuorumClient(EventLoop& loop) : loop_(loop) {}
+  virtual ~QuorumClient() = default;
+
+  // Passes the controller's record. An earlier one is ignored.
+  virtual void set_state(const proto::QuorumState& state) = 0;
+  // Whenever `member`, which belongs to this process, is asked, a function call replaces the
+  // messages.
+  virtual void set_local_member(QuorumMember& member) = 0;
 
   // Returns the first round that is fresh for the present moment, and schedules it.
-  RoundNumber request_round(RoundPriority priority = RoundPriority::kNormal);
+  virtual RoundNumber request_round(RoundPriority priority) = 0;
+  RoundNumber request_round() { return request_round(RoundPriority::kNormal); }
   // Returns the bound of the first round from `round_number` on that has ended, if there is one.
   // Long afterwards, it returns the bound of a later round.
-  [[nodiscard]] std::optional<QuorumValues> find_bound(RoundNumber round_number) const;
-  // `round_number` is a result of request_round. Returns nullopt if `deadline` passes first.
-  Task<std::optional<QuorumValues>> wait_for_bound(RoundNumber round_number, TimePoint deadline);
+  [[nodiscard]] virtual std::optional<QuorumValues> find_bound(RoundNumber round_number) const = 0;
+  // `round_number` is a result of request_round.
+  BoundAwaiter wait_for_bound(RoundNumber round_number, TimePoint deadline) {
+    return {*this, round_number, {}, deadline};
+  }
 
   // Starts to make `values` stable.
   void request_stability(const QuorumValues& values,
-                         RoundPriority priority = RoundPriority::kNormal);
-  // Includes request_stability. Returns false if `deadline` passes first.
-  Task<bool> wait_until_stable(QuorumValues values, TimePoint deadline);
+                         RoundPriority priority = RoundPriority::kNormal) {
+    if (!is_stable(values)) propose_values(values, priority);
+  }
+  Awaiter wait_until_stable(QuorumValues values, TimePoint deadline) {
+    request_stability(values);
+    return {*this, 0, values, deadline};
+  }
   // The highest values that this client knows to be stable. They decrease only when a generation
   // starts from the shards' ceilings.
   [[nodiscard]] const QuorumValues& get_stable_values() const { return stable_values_; }
+  [[nodiscard]] bool is_stable(const QuorumValues& values) const {
+    return stable_values_.is_at_least(values);
+  }
 
   // Returns a timestamp that is probably at least the bound of a round that is requested now.
-  [[nodiscard]] Timestamp compute_hint() const;
+  [[nodiscard]] virtual Timestamp compute_hint() const = 0;
   // The generation of the next round. It can be ahead of the controller's record.
-  [[nodiscard]] uint64_t get_generation_number() const { return state_.generation().number(); }
+  [[nodiscard]] uint64_t get_generation_number() const { return generation_number_; }
+  // Returns whether `snapshot`, which was stable in generation `generation_number`, is still below
+  // all commits that began afterwards. Ask after each response that was read at it.
+  [[nodiscard]] bool is_snapshot_valid(Timestamp snapshot, uint64_t generation_number) const {
+    return generation_number >= recovery_generation_number_ || snapshot <= recovery_timestamp_;
+  }
   [[nodiscard]] uint64_t get_sent_round_count() const { return next_round_ - 1; }
 
- private:
-  static constexpr size_t kRoundSlotCount = 256;
+ protected:
+  virtual void propose_values(const QuorumValues& values, RoundPriority priority) = 0;
+  // Resumes the waiters whose condition holds or whose deadline has passed.
+  void resume_waiters();
 
-  struct Round {
-    RoundNumber number = 0;
-    uint64_t generation_number = 0;
-    TimePoint send_time;
-    std::bitset<kMaxQuorumSize> responders;
-    QuorumValues highest_values;
-    QuorumValues lowest_values;
-    Duration min_interval{};
-  };
-  // Reused by the round numbers that are equal modulo kRoundSlotCount.
-  struct Slot {
-    Round round;
-    // The result of find_bound.
-    QuorumValues bound;
-    WaitQueue waiters;
-  };
-
-  Slot& get_slot(RoundNumber number) { return slots_[number % kRoundSlotCount]; }
-  // Returns TimePoint::max() if nothing waits for a round.
-  [[nodiscard]] TimePoint compute_send_time() const;
-  void schedule_round();
-  void send_round_if_due();
-  void send_round();
-  void handle_reply(const proto::QuorumRoundReply& reply);
-  void finish_round(const Round& round, TimePoint now);
-  // Seals the other members too, so that a replacement ends without the controller.
-  void handle_seal(const proto::QuorumState& seal);
-  void send_seals();
-
-  RpcNode& rpc_node_;
   EventLoop& loop_;
-  proto::QuorumState state_;
-  // Parallel to the members of `state_`.
-  std::vector<RpcPeer*> peers_;
-  // Set once a member of this generation has shown its seal.
-  std::optional<SealCounter> seals_;
-  TimePoint next_seal_time_;
-  MedianClock median_clock_;
-
-  std::array<Slot, kRoundSlotCount> slots_;
+  uint64_t generation_number_ = 0;
+  // The last generation that starts from the shards' ceilings, and a timestamp that it covers.
+  uint64_t recovery_generation_number_ = 0;
+  Timestamp recovery_timestamp_ = 0;
   RoundNumber next_round_ = 1;
-  RoundNumber requested_round_ = 0;
   RoundNumber finished_round_ = 0;
-  // The highest bound and start values.
-  QuorumValues known_values_;
-  // The highest argument of request_stability.
-  QuorumValues awaited_values_;
-  QuorumValues last_proposal_;
   QuorumValues stable_values_;
-  WaitQueue stability_waiters_;
 
-  // The duration of the shortest recent round, or 0 before the first.
-  Duration shortest_round_{};
-  TimePoint shortest_round_time_;
-  Duration load_interval_{};
-  TimePoint last_send_time_;
-  // Since this time, some round has been in flight and none has ended.
-  TimePoint progress_time_;
-  bool is_urgent_ = false;
-  bool is_send_deferred_ = false;
-  TimerId timer_id_ = 0;
-  TimePoint timer_deadline_ = TimePoint::max();
+ private:
+  void add_waiter(Awaiter& waiter);
+  void start_deadline_timer(TimePoint deadline);
+
+  boost::intrusive::list<Awaiter, boost::intrusive::constant_time_size<false>> waiters_;
+  // It fires no later than the earliest deadline of `waiters_`.
+  TimerId deadline_timer_id_ = 0;
+  TimePoint earliest_deadline_ = TimePoint::max();
 };
+
+// `rpc_node` can have one client, which must live until its loop stops.
+std::unique_ptr<QuorumClient> create_quorum_client(RpcNode& rpc_node);
 
 }  // namespace tessera

@@ -3,8 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "metadata/heartbeat.pb.h"
-#include "metadata/quorum/quorum_client.h"
+#include "metadata/quorum/quorum.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
+#include "simulation/quorum/quorum_tasks.h"
 
 namespace tessera {
 namespace {
@@ -28,18 +29,18 @@ class QuorumMembership : public testing::Test, public ScenarioCluster {
   std::pair<EventLoop&, QuorumClient&> create_quorum_client() {
     SimulatedProcess& process = simulator.add_process("quorum-client");
     RpcNode& rpc_node = process.own_object(create_rpc_server(process, "", "tessera")).get_node(0);
-    QuorumClient& client = process.own_object(std::make_unique<QuorumClient>(rpc_node));
+    QuorumClient& client = process.own_object(tessera::create_quorum_client(rpc_node));
     client.set_state(published_state_);
     return {process.get_loop(0), client};
   }
   bool make_stable(const QuorumValues& values) {
     const auto [loop, client] = create_quorum_client();
-    return simulator.run_task(loop, client.wait_until_stable(values, loop.get_time() + 5s));
+    return simulator.run_task(loop, await_stability(client, values, loop.get_time() + 5s));
   }
   QuorumValues fetch_bound() {
     const auto [loop, client] = create_quorum_client();
     return simulator
-        .run_task(loop, client.wait_for_bound(client.request_round(), loop.get_time() + 5s))
+        .run_task(loop, await_bound(client, client.request_round(), loop.get_time() + 5s))
         .value();
   }
 

@@ -6,6 +6,7 @@
 
 #include "metadata/quorum/generation_planner.h"
 #include "metadata/quorum/quorum_member.h"
+#include "simulation/quorum/quorum_tasks.h"
 
 namespace tessera {
 namespace {
@@ -38,7 +39,7 @@ QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count) : simul
         clients.emplace_back(Client{&simulator.add_process(fmt::format("client-{}", index))});
     client.process->start_role([&client](SimulatedProcess& process) {
       RpcNode& rpc_node = start_rpc_node(process);
-      auto quorum = std::make_unique<QuorumClient>(rpc_node);
+      auto quorum = create_quorum_client(rpc_node);
       client.quorum = quorum.get();
       rpc_node.register_handler<proto::QuorumState>(
           [&client](const proto::QuorumState& record, RpcCaller) {
@@ -111,15 +112,15 @@ bool QuorumTestCluster::wait_for_generation(uint64_t number, Duration timeout) {
 std::optional<QuorumValues> QuorumTestCluster::fetch_bound(size_t client_index, Duration timeout) {
   const Client& client = clients[client_index];
   const RoundNumber round_number = client.quorum->request_round();
-  return simulator.run_task(
-      client.get_loop(),
-      client.quorum->wait_for_bound(round_number, client.get_loop().get_time() + timeout));
+  return simulator.run_task(client.get_loop(), await_bound(*client.quorum, round_number,
+                                                           client.get_loop().get_time() + timeout));
 }
 
 bool QuorumTestCluster::make_stable(size_t client_index, QuorumValues values, Duration timeout) {
   const Client& client = clients[client_index];
-  return simulator.run_task(client.get_loop(), client.quorum->wait_until_stable(
-                                                   values, client.get_loop().get_time() + timeout));
+  return simulator.run_task(
+      client.get_loop(),
+      await_stability(*client.quorum, values, client.get_loop().get_time() + timeout));
 }
 
 Timestamp QuorumTestCluster::get_wall_time(Duration offset) {

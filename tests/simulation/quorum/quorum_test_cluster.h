@@ -7,6 +7,7 @@
 
 #include "metadata/cluster_map.h"
 #include "metadata/quorum/quorum_client.h"
+#include "metadata/quorum/seal_counter.h"
 #include "simulation/runtime/simulator.h"
 
 namespace tessera {

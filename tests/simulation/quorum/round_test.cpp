@@ -16,8 +16,8 @@ Duration get_lead(QuorumTestCluster& cluster, Timestamp timestamp) {
 // Takes hints as snapshots, and makes them stable.
 Task<> stabilize_hints(Client& client, uint64_t& completed_count) {
   while (true) {
-    co_await client.quorum->wait_until_stable({client.quorum->compute_hint() + 1},
-                                              TimePoint::max());
+    std::ignore = co_await client.quorum->wait_until_stable({client.quorum->compute_hint() + 1},
+                                                            TimePoint::max());
     ++completed_count;
   }
 }

@@ -6,6 +6,7 @@
 #include "metadata/time/snapshot_clock.h"
 #include "simulation/runtime/simulator.h"
 #include "transaction/distributed_transaction.h"
+#include "unit/transaction/scripted_quorum_client.h"
 #include "unit/transaction/scripted_rpc_node.h"
 
 namespace tessera {
@@ -114,7 +115,8 @@ class DriverTest : public testing::Test {
 
   Simulator simulator_{1};
   ScriptedRpcNode node_{simulator_.add_process("coordinator").get_loop(0)};
-  ClusterView view_{node_};
+  ClusterView view_{node_, std::make_unique<ScriptedQuorumClient>(node_.get_loop())};
+  ScriptedQuorumClient& quorum_ = static_cast<ScriptedQuorumClient&>(view_.get_quorum());
   SequentialIdAllocator id_allocator_;
   SnapshotClock snapshot_clock_{node_.get_loop(), [] {}};
   TimestampFloor floor_;

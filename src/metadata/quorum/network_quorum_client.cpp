@@ -1,0 +1,305 @@
+#include <algorithm>
+#include <array>
+#include <bitset>
+#include <vector>
+
+#include "metadata/quorum/median_clock.h"
+#include "metadata/quorum/quorum.pb.h"
+#include "metadata/quorum/quorum_client.h"
+#include "metadata/quorum/seal_counter.h"
+#include "rpc/rpc_node.h"
+
+namespace tessera {
+namespace {
+
+constexpr Duration kMinRoundInterval = 20us;
+// The bounds of the time after which a round is repeated, since its messages can be lost.
+constexpr Duration kMinRoundRetryDelay = 2ms;
+constexpr Duration kMaxRoundRetryDelay = 100ms;
+constexpr Duration kShortestRoundLifetime = 1s;
+constexpr Duration kSealRetryDelay = 50ms;
+constexpr Duration kSealCallTimeout = 1s;
+// A member whose connection has this backlog gets no further requests.
+constexpr size_t kMaxMemberBacklogBytes = size_t{64} << 10;
+
+class NetworkQuorumClient final : public QuorumClient {
+ public:
+  explicit NetworkQuorumClient(RpcNode& rpc_node);
+
+  void set_state(const proto::QuorumState& state) override;
+  void set_local_member(QuorumMember& member) override { local_member_ = &member; }
+  RoundNumber request_round(RoundPriority priority) override;
+  [[nodiscard]] std::optional<QuorumValues> find_bound(RoundNumber round_number) const override;
+  [[nodiscard]] Timestamp compute_hint() const override;
+
+ private:
+  static constexpr size_t kRoundSlotCount = 256;
+
+  struct Round {
+    RoundNumber number = 0;
+    uint64_t generation_number = 0;
+    TimePoint send_time;
+    std::bitset<kMaxQuorumSize> responders;
+    QuorumValues highest_values;
+    QuorumValues lowest_values;
+    Duration min_interval{};
+  };
+  // Reused by the round numbers that are equal modulo kRoundSlotCount.
+  struct Slot {
+    Round round;
+    // The result of find_bound.
+    QuorumValues bound;
+  };
+
+  void propose_values(const QuorumValues& values, RoundPriority priority) override;
+  Slot& get_slot(RoundNumber number) { return slots_[number % kRoundSlotCount]; }
+  // Returns TimePoint::max() if nothing waits for a round.
+  [[nodiscard]] TimePoint compute_send_time() const;
+  void schedule_round();
+  void send_round_if_due();
+  void send_round();
+  void handle_reply(const proto::QuorumRoundReply& reply);
+  void finish_round(const Round& round, TimePoint now);
+  // Seals the other members too, so that a replacement ends without the controller.
+  void handle_seal(const proto::QuorumState& seal);
+  void send_seals();
+
+  RpcNode& rpc_node_;
+  QuorumMember* local_member_ = nullptr;
+  proto::QuorumState state_;
+  // Parallel to the members of `state_`.
+  std::vector<RpcPeer*> peers_;
+  // Set once a member of this generation has shown its seal.
+  std::optional<SealCounter> seals_;
+  TimePoint next_seal_time_;
+  MedianClock median_clock_;
+
+  std::array<Slot, kRoundSlotCount> slots_;
+  RoundNumber requested_round_ = 0;
+  // The highest bound and start values.
+  QuorumValues known_values_;
+  // The highest argument of request_stability.
+  QuorumValues awaited_values_;
+  QuorumValues last_proposal_;
+
+  // The duration of the shortest recent round, or 0 before the first.
+  Duration shortest_round_{};
+  TimePoint shortest_round_time_;
+  Duration load_interval_{};
+  TimePoint last_send_time_;
+  // Since this time, some round has been in flight and none has ended.
+  TimePoint progress_time_;
+  bool is_urgent_ = false;
+  bool is_send_deferred_ = false;
+  TimerId timer_id_ = 0;
+  TimePoint timer_deadline_ = TimePoint::max();
+};
+
+NetworkQuorumClient::NetworkQuorumClient(RpcNode& rpc_node)
+    : QuorumClient(rpc_node.get_loop()), rpc_node_(rpc_node) {
+  rpc_node.register_handler<proto::QuorumRoundReply>(
+      [this](const proto::QuorumRoundReply& reply, RpcCaller /*caller*/) { handle_reply(reply); });
+}
+
+void NetworkQuorumClient::set_state(const proto::QuorumState& state) {
+  if (state.generation().number() <= get_generation_number()) return;
+  if (state.shard_recovery_generation() > get_generation_number()) {
+    // Such a start covers only the timestamps that the shards know of.
+    stable_values_.lower_to({state.shard_recovery_timestamp(), state.shard_recovery_timestamp()});
+  }
+  state_ = state;
+  generation_number_ = state.generation().number();
+  known_values_.raise_to(get_start_values(state));
+  seals_.reset();
+  peers_.clear();
+  for (const proto::QuorumProcess& member : state.generation().members())
+    peers_.push_back(&rpc_node_.get_peer(member.address(), member.loop_index()));
+  median_clock_.reset_members(peers_.size());
+  progress_time_ = loop_.get_time();
+  // The rounds in flight no longer count.
+  if (requested_round_ > finished_round_ || !stable_values_.is_at_least(awaited_values_))
+    request_round(RoundPriority::kUrgent);
+}
+
+RoundNumber NetworkQuorumClient::request_round(RoundPriority priority) {
+  if (requested_round_ != next_round_ || priority == RoundPriority::kUrgent) {
+    requested_round_ = next_round_;
+    is_urgent_ |= priority == RoundPriority::kUrgent;
+    schedule_round();
+  }
+  return requested_round_;
+}
+
+std::optional<QuorumValues> NetworkQuorumClient::find_bound(RoundNumber round_number) const {
+  if (round_number > finished_round_) return std::nullopt;
+  // If a later round has reused the slot, its bound is fresh too.
+  return slots_[round_number % kRoundSlotCount].bound;
+}
+
+void NetworkQuorumClient::propose_values(const QuorumValues& values, RoundPriority priority) {
+  awaited_values_.raise_to(values);
+  // A round's lowest values are at least its proposal.
+  if (!last_proposal_.is_at_least(values)) {
+    request_round(priority);
+  } else {
+    schedule_round();
+  }
+}
+
+Timestamp NetworkQuorumClient::compute_hint() const {
+  // Hints return as awaited timestamps. The margin is below a round and is not added to those, so
+  // timestamps that are ahead of the wall clocks advance more slowly than the clocks.
+  const Timestamp margin = std::min(shortest_round_ / 2, kMaxHintMargin).count();
+  const Timestamp base =
+      std::max(known_values_.timestamp, median_clock_.estimate_wall_time(loop_.get_time()));
+  return std::max(base + margin, awaited_values_.timestamp);
+}
+
+TimePoint NetworkQuorumClient::compute_send_time() const {
+  const bool is_waiting =
+      requested_round_ > finished_round_ || !stable_values_.is_at_least(awaited_values_);
+  if (!is_waiting || peers_.empty()) return TimePoint::max();
+  if (is_urgent_ || next_round_ == 1) return TimePoint::min();
+  Duration interval = std::max({shortest_round_ / 2, load_interval_, kMinRoundInterval});
+  if (requested_round_ != next_round_) interval = std::max(interval * 8, kMinRoundRetryDelay);
+  // The backoff limits the rounds in flight while no majority replies.
+  if (finished_round_ + 1 != next_round_)
+    interval = std::max(interval, (last_send_time_ - progress_time_) / 4);
+  return last_send_time_ + std::min(interval, kMaxRoundRetryDelay);
+}
+
+void NetworkQuorumClient::schedule_round() {
+  const TimePoint send_time = compute_send_time();
+  if (is_send_deferred_ || send_time == TimePoint::max()) return;
+  if (send_time <= loop_.get_time()) {
+    // All requests of this loop iteration share the round.
+    is_send_deferred_ = true;
+    loop_.defer_callback([this] {
+      is_send_deferred_ = false;
+      send_round_if_due();
+    });
+  } else if (send_time < timer_deadline_) {
+    loop_.cancel_timer(timer_id_);
+    timer_deadline_ = send_time;
+    timer_id_ = loop_.start_timer(send_time, [this] {
+      timer_id_ = 0;
+      timer_deadline_ = TimePoint::max();
+      send_round_if_due();
+    });
+  }
+}
+
+void NetworkQuorumClient::send_round_if_due() {
+  if (compute_send_time() <= loop_.get_time()) send_round();
+  schedule_round();
+}
+
+void NetworkQuorumClient::send_round() {
+  const TimePoint now = loop_.get_time();
+  if (finished_round_ + 1 == next_round_) progress_time_ = now;
+  last_send_time_ = now;
+  last_proposal_.raise_to(known_values_);
+  last_proposal_.raise_to(awaited_values_);
+  last_proposal_.raise_to({.timestamp = median_clock_.estimate_wall_time(now)});
+  const RoundNumber number = next_round_++;
+  get_slot(number).round = {.number = number,
+                            .generation_number = get_generation_number(),
+                            .send_time = now,
+                            .lowest_values = {kMaxTimestamp, kMaxTimestamp}};
+  proto::QuorumRoundRequest request;
+  request.set_generation_number(get_generation_number());
+  request.set_round_number(number);
+  last_proposal_.write_message(request);
+  for (int index = 0; index < state_.generation().members_size(); ++index) {
+    if (peers_[index]->get_queued_byte_count() > kMaxMemberBacklogBytes) continue;
+    request.set_member_index(index);
+    request.set_process_id(state_.generation().members(index).process_id());
+    if (is_urgent_) loop_.expedite_next_message();
+    peers_[index]->send_message(request);
+  }
+  is_urgent_ = false;
+}
+
+void NetworkQuorumClient::handle_reply(const proto::QuorumRoundReply& reply) {
+  if (reply.has_seal()) {
+    handle_seal(reply.seal());
+    return;
+  }
+  Round& round = get_slot(reply.round_number()).round;
+  if (round.number != reply.round_number() || round.generation_number != get_generation_number() ||
+      reply.member_index() >= peers_.size()) {
+    return;
+  }
+  const TimePoint now = loop_.get_time();
+  median_clock_.add_sample(reply.member_index(), reply.wall_time(), round.send_time, now);
+  if (round.number <= finished_round_) return;
+  const auto values = QuorumValues::read_message(reply);
+  round.responders.set(reply.member_index());
+  round.highest_values.raise_to(values);
+  round.lowest_values.lower_to(values);
+  round.min_interval = std::max(round.min_interval, Duration(reply.min_interval_ns()));
+  if (round.responders.count() >= get_quorum_majority(peers_.size())) finish_round(round, now);
+}
+
+void NetworkQuorumClient::finish_round(const Round& round, TimePoint now) {
+  // The round is fresh for everything that waits for an earlier one.
+  const RoundNumber round_count =
+      std::min<RoundNumber>(round.number - finished_round_, kRoundSlotCount);
+  for (RoundNumber number = round.number - round_count + 1; number <= round.number; ++number) {
+    get_slot(number).bound = round.highest_values;
+  }
+  finished_round_ = round.number;
+  known_values_.raise_to(round.highest_values);
+  stable_values_.raise_to(round.lowest_values);
+  resume_waiters();
+
+  const Duration duration = now - round.send_time;
+  if (shortest_round_ == Duration::zero() || duration <= shortest_round_) {
+    shortest_round_ = duration;
+    shortest_round_time_ = now;
+  } else if (now - shortest_round_time_ > kShortestRoundLifetime) {
+    // One slow round must not set the interval and the margin.
+    shortest_round_ = std::min(duration, shortest_round_ * 2);
+    shortest_round_time_ = now;
+  }
+  load_interval_ = round.min_interval;
+  progress_time_ = now;
+  schedule_round();
+}
+
+void NetworkQuorumClient::handle_seal(const proto::QuorumState& seal) {
+  // A seal is a record that the controller has stored, so it can also be that of a later
+  // generation.
+  set_state(seal);
+  if (seal.generation().number() != get_generation_number()) return;
+  if (!seals_) {
+    seals_.emplace(seal);
+  } else if (loop_.get_time() < next_seal_time_) {
+    return;
+  }
+  next_seal_time_ = loop_.get_time() + kSealRetryDelay;
+  send_seals();
+}
+
+void NetworkQuorumClient::send_seals() {
+  proto::QuorumStatusRequest request;
+  *request.mutable_seal() = seals_->get_seal();
+  for (int index = 0; index < state_.generation().members_size(); ++index) {
+    peers_[index]->start_call<proto::QuorumStatusResponse>(
+        request, kSealCallTimeout,
+        [this, index,
+         number = get_generation_number()](const RpcResult<proto::QuorumStatusResponse>& result) {
+          if (result.error || number != get_generation_number()) return;
+          seals_->add_status(index, result.response);
+          if (seals_->has_majority()) set_state(seals_->make_next_state());
+        });
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<QuorumClient> create_quorum_client(RpcNode& rpc_node) {
+  return std::make_unique<NetworkQuorumClient>(rpc_node);
+}
+
+}  // namespace tessera
