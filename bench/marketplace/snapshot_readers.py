@@ -17,17 +17,13 @@ READER_SCRIPTS = {
 }
 
 
-def measure_with_reader(cluster: LocalCluster, arguments: argparse.Namespace, reader: str,
-                        clock_snapshots: str) -> str:
-    environment = cluster.get_environment() | {
-        "PGOPTIONS": f"-c tessera.clock_snapshots={clock_snapshots}"
-    }
+def measure_with_reader(cluster: LocalCluster, arguments: argparse.Namespace, reader: str) -> str:
     with tempfile.NamedTemporaryFile("w", buffering=1) as script:
         script.write(READER_SCRIPTS[reader])
         command = ["pgbench", "--no-vacuum", "--protocol=prepared", f"--file={script.name}",
                    f"--time={arguments.seconds + WARMUP_SECONDS + 1}"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True,
-                              env=environment) as pgbench:
+                              env=cluster.get_environment()) as pgbench:
             result = measure_run(cluster, arguments, arguments.flags.split())
             (reader_rate,) = re.findall(r"tps = (\d+)", pgbench.communicate()[0])
     return f"{result}, reader {reader_rate} tps"
@@ -49,9 +45,7 @@ def main() -> None:
         for _ in range(arguments.repeats):
             print(f"alone: {measure_run(cluster, arguments, arguments.flags.split())}", flush=True)
             for reader in arguments.readers:
-                for clock_snapshots in ("on", "off"):
-                    result = measure_with_reader(cluster, arguments, reader, clock_snapshots)
-                    print(f"{reader}, clock snapshots {clock_snapshots}: {result}", flush=True)
+                print(f"{reader}: {measure_with_reader(cluster, arguments, reader)}", flush=True)
 
 
 if __name__ == "__main__":

@@ -19,11 +19,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses writes for lack of disk space."
-      - alert: TesseraClockRateViolation
-        expr: increase(tessera_clock_rate_violations_total[10m]) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "The clock of {{ $labels.instance }} or of the time server runs at a wrong rate."
       - alert: TesseraNodeDown
         expr: up{job="tessera"} == 0
         for: 2m

@@ -40,16 +40,13 @@ Task<> ResolvedTimestampTracker::run_rounds() {
   shard_timestamps_.resize(view_.get_shard_count());
   while (loop_.get_time() < polling_deadline_) {
     const bool is_sampled = loop_.get_time() < sampling_deadline_;
-    // Under time leases, commit timestamps follow real time between the samples.
-    const auto snapshot =
-        is_sampled ? snapshot_clock_.try_take_snapshot(/*min_timestamp=*/0) : std::nullopt;
     const uint64_t wall_time = loop_.get_wall_time();
     auto groups = group_by_primary(view_, list_all_shards(view_));
     for (auto& [peer, shard_ids] : groups.get_groups()) send_request(*peer, std::move(shard_ids));
     co_await loop_.sleep_for(kResolutionInterval);
     // A call to a former primary can remain pending after its successor has answered.
     publish_timestamp();
-    if (is_sampled) add_sample(snapshot ? snapshot->timestamp : max_clock_, wall_time);
+    if (is_sampled) add_sample(max_clock_, wall_time);
   }
   is_polling_ = false;
 }

@@ -6,7 +6,6 @@
 
 #include "changes/change_messages.pb.h"
 #include "metadata/cluster_view.h"
-#include "metadata/time/snapshot_clock.h"
 #include "runtime/wait_queue.h"
 
 namespace tessera {
@@ -17,8 +16,7 @@ namespace tessera {
 // other shards.
 class ResolvedTimestampTracker {
  public:
-  ResolvedTimestampTracker(EventLoop& loop, ClusterView& view, SnapshotClock& snapshot_clock)
-      : loop_(loop), view_(view), snapshot_clock_(snapshot_clock) {}
+  ResolvedTimestampTracker(EventLoop& loop, ClusterView& view) : loop_(loop), view_(view) {}
 
   // Never decreases. 0 until every shard has answered.
   [[nodiscard]] Timestamp get_timestamp() const { return timestamp_; }
@@ -30,7 +28,7 @@ class ResolvedTimestampTracker {
   Task<> wait_for_advance();
   // Keeps the rounds going for a second, as a wait does.
   void continue_polling();
-  // Also samples the clocks in those rounds, which keeps the time leases in force.
+  // Also samples the clocks in those rounds.
   void continue_sampling();
   // Returns the recent samples of this process's wall clock, with rising timestamps.
   [[nodiscard]] const std::deque<proto::ClockSample>& get_samples() const { return samples_; }
@@ -47,7 +45,6 @@ class ResolvedTimestampTracker {
 
   EventLoop& loop_;
   ClusterView& view_;
-  SnapshotClock& snapshot_clock_;
   // Indexed by ShardId. A shard that does not answer keeps its value.
   std::vector<Timestamp> shard_timestamps_;
   // Its copy from the end of the last round.

@@ -32,8 +32,6 @@ NodeId choose_successor(const ClusterState& state, const NodeMonitor& monitor,
   for (const NodeId id : shard.replicas()) {
     if (!monitor.is_caught_up(state.nodes.at(id), shard.id(), 0s)) continue;
     if (id == shard.transfer_target()) return id;
-    // A new process would not serve until the time leases from before its start have expired.
-    if (!monitor.has_reported_for(state.nodes.at(id), kMaxLeaseDuration)) continue;
     const std::pair cost(monitor.is_disk_full(state.nodes.at(id), 0s),
                          primary_counts.contains(id) ? primary_counts.at(id) : 0);
     if (successor != 0 && cost >= lowest_cost) continue;

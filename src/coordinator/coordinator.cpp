@@ -29,7 +29,6 @@
 #include "coordinator/state/settings.h"
 #include "coordinator/state/stored_settings.h"
 #include "metadata/quorum/quorum_member.h"
-#include "metadata/time/snapshot_window_poller.h"
 #include "metadata/time/wall_clocks.h"
 #include "pgwire/server.h"
 #include "sql/routines/pure_calls.h"
@@ -77,7 +76,6 @@ struct Coordinator::Components {
   std::unique_ptr<ClusterClient> cluster_client;
   std::optional<QuorumMember> quorum_member;
   std::unique_ptr<IdBlockClient> id_allocator;
-  std::unique_ptr<SnapshotWindowPoller> window_poller;
   std::deque<ResolvedTimestampTracker> resolved_timestamps;
   SharedDescriptorCache shared_descriptor_cache;
   StatisticsCache statistics_cache;
@@ -98,23 +96,18 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
   components_->quorum_member.emplace(rpc_server->get_monitor_node(), /*file_system=*/nullptr);
   components_->id_allocator = std::make_unique<IdBlockClient>(runtime.get_loop(0), *cluster_client);
   IdBlockClient& id_allocator = *components_->id_allocator;
-  auto& window_poller = components_->window_poller;
-  window_poller = std::make_unique<SnapshotWindowPoller>(runtime, rpc_server->get_monitor_node(),
-                                                         cluster_client->get_view(0));
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {
     RpcNode& rpc_node = rpc_server->get_node(index);
     ClusterView& view = cluster_client->get_view(index);
     LoopContext& loop = *components_->loops.emplace_back(std::make_unique<LoopContext>(
         components_->options, runtime.get_loop(index), rpc_node, view, id_allocator,
-        create_transaction_driver(rpc_node, view, id_allocator, window_poller->get_clock(index),
-                                  components_->timestamp_floor),
+        create_transaction_driver(rpc_node, view, id_allocator, components_->timestamp_floor),
         create_node_settings(options), components_->statistics_cache));
     loop.descriptor_cache.set_shared_cache(components_->shared_descriptor_cache);
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     loop.copy_line_pool = &components_->copy_line_pool;
     loop.idle_statement_pool = &components_->idle_statement_pool;
-    loop.resolved_timestamp = &components_->resolved_timestamps.emplace_back(
-        loop.event_loop, view, window_poller->get_clock(index));
+    loop.resolved_timestamp = &components_->resolved_timestamps.emplace_back(loop.event_loop, view);
     loop.notification_client = &components_->notification_clients.emplace_back(loop);
     register_retention_handler(loop);
     register_wall_clock_handler(loop.rpc_node);

@@ -10,7 +10,6 @@
 
 #include "common/ids.h"
 #include "metadata/cluster_client.h"
-#include "metadata/time/time_messages.pb.h"
 #include "replication/hybrid_clock.h"
 #include "runtime/wait_queue.h"
 #include "storage/mvcc_store.h"
@@ -166,15 +165,6 @@ struct ReplicationOptions {
   uint64_t copy_bytes_per_second = uint64_t{500} << 20;
 };
 
-struct TimeLeaseUpdate {
-  // The term that this process is a member of, or 0.
-  uint64_t term = 0;
-  // Bounds its cluster time.
-  TimeInterval interval;
-  // Present if the lease is renewed.
-  std::optional<TimeLease> lease{};
-};
-
 // The replicas of one worker and the log that they share. It recovers them from the disk, then
 // follows each loop's ClusterView.
 class ReplicationService {
@@ -182,10 +172,6 @@ class ReplicationService {
   virtual ~ReplicationService() = default;
   // Adds the replicas of loop `loop_index` to `report`. Call it on that loop.
   virtual void fill_report(size_t loop_index, LoopReport& report) = 0;
-  // Applies `update` to that loop, and returns its part of the report. Call it on that loop.
-  virtual proto::TimeLeaseReport update_time_lease(size_t loop_index,
-                                                   const TimeLeaseUpdate& update) = 0;
-  virtual HybridClock& get_clock(size_t loop_index) = 0;
   // Returns how long the records of that loop have waited without any finished sync.
   [[nodiscard]] virtual Duration get_log_stall_duration(size_t loop_index) const = 0;
   // Records which replicas are current, and acknowledges nothing afterwards. Returns the id of the

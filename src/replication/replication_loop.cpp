@@ -269,8 +269,6 @@ void ReplicationLoop::handle_request(const proto::ReplicationRequest& request,
       sessions_[{request.sender_id(), request.sender_incarnation(), request.sender_loop()}];
   const TimePoint now = event_loop_.get_time();
   session.renew_lease(request, now);
-  if (request.time_lease().term() != 0)
-    replica_context_.time_leases.record_lease(request.time_lease(), now);
   log_writer_.raise_ceiling(request.timestamp_ceiling());
 
   proto::ReplicationResponse response;
@@ -316,23 +314,6 @@ void ReplicationLoop::handle_request(const proto::ReplicationRequest& request,
     return send_response();
   }
   log_writer_.call_when_durable(std::move(send_response));
-}
-
-proto::TimeLeaseReport ReplicationLoop::update_time_lease(const TimeLeaseUpdate& update) {
-  if (update.term != 0) replica_context_.time_leases.join_term(update.term);
-  if (update.lease) context_.clock.renew_lease(*update.lease, update.interval);
-  proto::TimeLeaseReport report;
-  report.set_node_id(view_.get_local_node_id());
-  report.set_incarnation(view_.get_local_incarnation());
-  report.set_clock(context_.clock.generate_timestamp());
-  if (update.lease) ceiling_.use_ceiling(report.clock(), event_loop_.get_time());
-  for (ShardReplica* replica : replicas_) {
-    if (!replica->is_serving()) continue;
-    report.add_shard_ids(replica->get_shard_id());
-    report.add_shard_lease_ends(update.lease ? replica->get_primary()->compute_time_lease_end()
-                                             : 0);
-  }
-  return report;
 }
 
 void ReplicationLoop::fill_report(LoopReport& report) {

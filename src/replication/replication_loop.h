@@ -24,8 +24,6 @@ class ReplicationLoop final : public SharedLogListener {
   ~ReplicationLoop() override;
 
   void fill_report(LoopReport& report);
-  proto::TimeLeaseReport update_time_lease(const TimeLeaseUpdate& update);
-  HybridClock& get_clock() { return context_.clock; }
   [[nodiscard]] Duration get_log_stall_duration() const { return log_writer_.get_stall_duration(); }
   // Calls `handle_closure` once the loop's last records are durable, and never during recovery.
   void close_log(Callback handle_closure);

@@ -30,13 +30,6 @@ class WorkerReplicationService final : public ReplicationService {
     loops_[loop_index]->fill_report(report);
   }
 
-  proto::TimeLeaseReport update_time_lease(size_t loop_index,
-                                           const TimeLeaseUpdate& update) override {
-    return loops_[loop_index]->update_time_lease(update);
-  }
-
-  HybridClock& get_clock(size_t loop_index) override { return loops_[loop_index]->get_clock(); }
-
   [[nodiscard]] Duration get_log_stall_duration(size_t loop_index) const override {
     return loops_[loop_index]->get_log_stall_duration();
   }

@@ -38,7 +38,6 @@ class EpollLoop : public EventLoop {
   ~EpollLoop() override { drop_queued_work(); }
 
   [[nodiscard]] TimePoint get_time() const override { return read_monotonic_clock(); }
-  [[nodiscard]] TimePoint get_raw_time() const override { return read_raw_clock(); }
   [[nodiscard]] uint64_t get_wall_time() const override;
   uint64_t generate_random() override { return random_(); }
   Network& get_network() override { return *network_; }

@@ -59,8 +59,6 @@ class EventLoop {
 
   // Reads the monotonic clock.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
-  // Reads a monotonic clock whose rate no time daemon adjusts. It stops during a suspension.
-  [[nodiscard]] virtual TimePoint get_raw_time() const = 0;
   // Reads the wall clock, in nanoseconds since 1970. It can jump in either direction.
   [[nodiscard]] virtual uint64_t get_wall_time() const = 0;
   // Not suitable for secrets.

@@ -6,6 +6,4 @@ namespace tessera {
 
 TimePoint read_monotonic_clock() { return TimePoint(read_clock(kMonotonicClockId)); }
 
-TimePoint read_raw_clock() { return TimePoint(read_clock(CLOCK_MONOTONIC_RAW)); }
-
 }  // namespace tessera

@@ -11,7 +11,5 @@ inline constexpr clockid_t kMonotonicClockId = CLOCK_BOOTTIME;
 
 // Returns the time of the real event loops.
 TimePoint read_monotonic_clock();
-// See EventLoop::get_raw_time.
-TimePoint read_raw_clock();
 
 }  // namespace tessera

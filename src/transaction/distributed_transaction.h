@@ -15,7 +15,6 @@
 
 namespace tessera {
 
-class SnapshotClock;
 class TimestampFloor;
 
 // kUnknown: the id is past the retention period.
@@ -138,7 +137,6 @@ class TransactionDriver {
 std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
                                                              ClusterView& cluster_view,
                                                              UniqueIdAllocator& id_allocator,
-                                                             SnapshotClock& snapshot_clock,
                                                              TimestampFloor& floor);
 
 }  // namespace tessera

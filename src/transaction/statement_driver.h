@@ -26,7 +26,6 @@ struct StatementOptions {
   uint32_t subtransaction_id = 0;
   // The transaction commits sequentially if this is false for any of its statements.
   bool allows_parallel_commit = true;
-  bool allows_clock_snapshots = false;
   // After a deadlock, the transaction runs again and its client gets no error.
   bool has_hidden_increments = false;
   // For such a rerun, the wall time that ranks it in deadlocks. Otherwise 0.

@@ -228,7 +228,6 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
   const std::shared_ptr<PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
-  response.set_has_time_lease(environment.loop.get_time() < environment.clock.get_lease().expiry);
   response.set_start_time_nanoseconds(start_time.time_since_epoch().count());
   SnapshotConfirmation confirmation(*table, request);
   for (const ShardId shard_id : request.shard_ids()) {

@@ -14,7 +14,6 @@
 #include "worker/checksum_service.h"
 #include "worker/participant_service.h"
 #include "worker/sample_service.h"
-#include "worker/time_lease_service.h"
 #include "worker/vacuum_service.h"
 
 namespace tessera {
@@ -52,7 +51,6 @@ struct Worker::Components {
   std::deque<WorkerLoop> loops;
   std::deque<DiskWatchdog> disk_watchdogs;
   std::unique_ptr<ReplicationService> replication;
-  std::unique_ptr<TimeLeaseService> time_leases;
   std::optional<QuorumMember> quorum_member;
 
   void update_leading_clock(size_t loop_index) {
@@ -134,9 +132,6 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
   };
   parts.replication =
       create_replication_service(runtime, std::move(loop_contexts), replication_options);
-  parts.time_leases =
-      std::make_unique<TimeLeaseService>(runtime, parts.rpc_server->get_monitor_node(),
-                                         parts.cluster_client->get_view(0), *parts.replication);
   parts.quorum_member.emplace(parts.rpc_server->get_monitor_node(), &runtime.get_file_system());
 }
 

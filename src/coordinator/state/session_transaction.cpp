@@ -144,7 +144,6 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
        .savepoint_id = std::max(savepoint_id_, undo_savepoint_id_),
        .subtransaction_id = subtransaction_id_,
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit,
-       .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots,
        .has_hidden_increments = speculation_.has_hidden_increments(),
        .first_run_time = speculation_.get_first_run_time()});
 }
@@ -226,8 +225,7 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
            snapshot != 0 ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted,
        .is_last_statement = true,
        .lock_timeout =
-           lock_timeout > Duration::zero() ? std::min(lock_timeout, kMaxLockWait) : kMaxLockWait,
-       .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots});
+           lock_timeout > Duration::zero() ? std::min(lock_timeout, kMaxLockWait) : kMaxLockWait});
   const bool is_write = plan->command != CommandKind::kSelect;
   std::vector<Row> rows;
   try {

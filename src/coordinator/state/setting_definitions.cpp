@@ -503,11 +503,6 @@ constexpr SettingDefinition kDefinitions[] = {
      "No effect: a commit always waits for durability."},
     {"temp_file_limit", "-1", parse_temp_file_limit,
      "The size of the temporary files of one statement.", SettingDefinition::kRoleLimit},
-    // "on" raises the throughput beside frequent snapshots of several shards by about half. It is
-    // off because a paused machine or a change of a clock's rate then gives stale snapshots. Turn
-    // it on only where neither can happen (journal/time-intervals.md).
-    {"tessera.clock_snapshots", "off", parse_value_flag<&SettingValues::allows_clock_snapshots>,
-     "Whether snapshots can come from cluster time instead of rounds to the workers."},
     {"tessera.legacy_dump", "off", parse_legacy_dump,
      "The release up to 0.8 that has written the dump that the session loads."},
     {"tessera.max_slot_lag", "1d", parse_timeout<&SettingValues::max_slot_lag>,

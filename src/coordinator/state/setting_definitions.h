@@ -72,7 +72,6 @@ struct SettingValues {
   bool is_replica_role = false;
   bool applies_row_security = true;
   bool allows_parallel_commit = true;
-  bool allows_clock_snapshots = false;
   std::vector<std::string> search_path;
   TransactionModes default_modes;
   RoleIdentity session_role;

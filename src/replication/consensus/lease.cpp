@@ -77,7 +77,6 @@ void EarlierLeases::raise_ceiling(Timestamp ceiling) {
 
 LeaseBound EarlierLeases::get_bound() const {
   LeaseBound bound{.ceiling = released_timestamp_};
-  bound.include_bound(time_lease_bound_);
   for (const auto& [epoch, epoch_bound] : bounds_by_epoch_) {
     if (epoch > released_epoch_) bound.include_bound(epoch_bound);
   }

@@ -72,13 +72,10 @@ class EarlierLeases {
   void add_release(const proto::LeaseReport& report);
   // Raises the ceiling of the bound to at least `ceiling`, whatever is released later.
   void raise_ceiling(Timestamp ceiling);
-  // No release voids `bound`.
-  void add_time_lease_bound(const LeaseBound& bound) { time_lease_bound_.include_bound(bound); }
   [[nodiscard]] LeaseBound get_bound() const;
 
  private:
   std::map<Epoch, LeaseBound> bounds_by_epoch_;
-  LeaseBound time_lease_bound_;
   // A primary serves only after all earlier leases have expired, so its release voids the bounds
   // of its own and all earlier epochs. Epoch 0 has no primary.
   Epoch released_epoch_ = 0;

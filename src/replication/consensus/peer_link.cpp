@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "replication/consensus/shard_replica.h"
-#include "replication/consensus/time_lease_registry.h"
 #include "replication/protocol_constants.h"
 #include "runtime/background_throttle.h"
 
@@ -156,12 +155,6 @@ void PeerLink::send_request(SentRequest sent) {
   }
   request_.set_lease_milliseconds(sent.lease_duration / 1ms);
   request_.set_lease_ceiling(sent.lease_ceiling);
-  if (const TimeLease& lease = context_.clock.get_lease();
-      encode_time_lease(lease, sent.send_time, *request_.mutable_time_lease())) {
-    sent.time_lease = lease;
-  } else {
-    request_.mutable_time_lease()->Clear();
-  }
   rpc_peer_.start_call<proto::ReplicationResponse>(
       request_, kNoTimeout,
       [this, sent = std::move(sent)](RpcResult<proto::ReplicationResponse> result) {
@@ -211,7 +204,6 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
   }
   granted_ceiling_ = std::max(granted_ceiling_, sent.ceiling);
   granted_lease_ceiling_ = std::max(granted_lease_ceiling_, sent.lease_ceiling);
-  if (sent.time_lease.expiry > known_time_lease_.expiry) known_time_lease_ = sent.time_lease;
   is_congested_ = response.is_congested();
   log_stall_duration_ = response.log_stall_milliseconds() * 1ms;
   is_disk_full_ = response.is_disk_full();

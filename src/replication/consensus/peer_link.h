@@ -93,10 +93,6 @@ class PeerLink {
   [[nodiscard]] bool needs_renewal(TimePoint now, Timestamp timestamp) const {
     return lease_expiry_ <= now || granted_lease_ceiling_ < std::min(timestamp, granted_ceiling_);
   }
-  // Returns how far the peer knows of this loop's time lease in `term`, even after a restart.
-  [[nodiscard]] Timestamp get_time_lease_end(uint64_t term) const {
-    return known_time_lease_.term == term ? std::min(known_time_lease_.end, granted_ceiling_) : 0;
-  }
   [[nodiscard]] NodeId get_node_id() const { return request_.receiver_id(); }
   [[nodiscard]] uint64_t get_incarnation() const { return request_.receiver_incarnation(); }
   RpcPeer& get_rpc_peer() { return rpc_peer_; }
@@ -120,7 +116,6 @@ class PeerLink {
     Duration lease_duration{};
     Timestamp ceiling = 0;
     Timestamp lease_ceiling = 0;
-    TimeLease time_lease;
     size_t entry_byte_count = 0;
     ConfirmationRound confirmation_round = 0;
     bool is_heartbeat = false;
@@ -177,7 +172,6 @@ class PeerLink {
   Timestamp sent_ceiling_ = 0;
   Timestamp granted_ceiling_ = 0;
   Timestamp granted_lease_ceiling_ = 0;
-  TimeLease known_time_lease_;
 };
 
 }  // namespace tessera

@@ -5,7 +5,6 @@
 #include "replication/consensus/apply_queue.h"
 #include "replication/consensus/peer_link_set.h"
 #include "replication/consensus/shared_lease.h"
-#include "replication/consensus/time_lease_registry.h"
 #include "replication/consensus/timestamp_ceiling.h"
 #include "replication/log/log_memory_budget.h"
 #include "replication/log/log_writer.h"
@@ -34,7 +33,6 @@ struct ReplicaContext {
   SharedLease shared_lease{};
   // See Replica::get_quorum_generation.
   uint64_t quorum_generation = 0;
-  TimeLeaseRegistry time_leases{clock};
 };
 
 }  // namespace tessera

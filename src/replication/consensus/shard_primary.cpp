@@ -371,16 +371,6 @@ bool ShardPrimary::limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBoun
   });
 }
 
-// A restarted replica has forgotten the time lease, and reports the ceiling on its disk instead.
-Timestamp ShardPrimary::compute_time_lease_end() const {
-  const TimeLease& lease = context_.clock.get_lease();
-  return compute_quorum_value(
-      std::min(lease.end, context_.log_writer.get_durable_ceiling()),
-      [&](const Follower& follower) {
-        return follower.is_attached ? follower.link->get_time_lease_end(lease.term) : 0;
-      });
-}
-
 bool ShardPrimary::check_or_renew_lease(TimePoint now, Timestamp timestamp) {
   if (is_lease_granted(now, timestamp)) return true;
   for (const Follower& follower : followers_) {
@@ -472,8 +462,6 @@ QuorumKey ShardPrimary::make_quorum_key() const {
 
 void ShardPrimary::handle_late_vote(const proto::ShardVote& vote) {
   earlier_leases_.add_release(vote.lease());
-  earlier_leases_.add_time_lease_bound(
-      context_.time_leases.compute_bound(vote.lease(), context_.event_loop.get_time()));
   start_serving_if_ready();
 }
 

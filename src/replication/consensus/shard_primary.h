@@ -61,8 +61,6 @@ class ShardPrimary final : public SharedLease::Member {
   [[nodiscard]] QuorumKey make_quorum_key() const;
   [[nodiscard]] bool has_recent_quorum() const;
   bool limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const override;
-  // Returns the end of the loop's time lease, as far as a majority knows of it, or 0.
-  [[nodiscard]] Timestamp compute_time_lease_end() const;
   // See Replica::has_disk_space.
   [[nodiscard]] bool has_disk_space(DiskWriteKind kind) const;
   [[nodiscard]] bool is_serving() const { return is_serving_; }

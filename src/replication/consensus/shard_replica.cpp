@@ -255,7 +255,6 @@ proto::ShardVote ShardReplica::create_vote() const {
   vote.set_is_data_missing(data_status_.is_missing());
   vote.set_is_incomplete(is_incomplete());
   *vote.mutable_lease() = lease_history_.create_report(epoch_, context_.event_loop.get_time());
-  context_.time_leases.fill_report(*vote.mutable_lease(), context_.event_loop.get_time());
   return vote;
 }
 

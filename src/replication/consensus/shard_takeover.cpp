@@ -28,9 +28,7 @@ ShardTakeover::ShardTakeover(ReplicaContext& context, ShardReplica& replica)
 }
 
 void ShardTakeover::record_leases(const proto::LeaseReport& report) {
-  const TimePoint now = context_.event_loop.get_time();
-  earlier_leases_.add_report(report, now);
-  earlier_leases_.add_time_lease_bound(context_.time_leases.compute_bound(report, now));
+  earlier_leases_.add_report(report, context_.event_loop.get_time());
 }
 
 std::optional<ShardTakeover::Result> ShardTakeover::advance_takeover() {

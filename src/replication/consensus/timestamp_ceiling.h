@@ -23,7 +23,7 @@ class TimestampCeiling {
 
   [[nodiscard]] Timestamp get_requested_ceiling() const { return requested_ceiling_; }
   // Returns the timestamp that the loop expects to reach in `lease_duration`. A successor starts
-  // there and not at the requested ceiling, which would make its commits wait for cluster time.
+  // there and not at the requested ceiling, which would move timestamps seconds ahead.
   [[nodiscard]] Timestamp compute_lease_ceiling(TimePoint now, Duration lease_duration) const;
   // True if the loop has served no timestamp for kCeilingIdleTimeout.
   [[nodiscard]] bool is_idle(TimePoint now) const {

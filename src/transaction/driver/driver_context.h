@@ -3,7 +3,6 @@
 #include <absl/container/btree_set.h>
 
 #include "metadata/cluster_client.h"
-#include "metadata/time/snapshot_clock.h"
 #include "sql/executor/lock_attempts.h"
 #include "transaction/commit_announcer.h"
 #include "transaction/driver/loop_shards.h"
@@ -39,7 +38,6 @@ struct DriverContext {
   RpcNode& rpc_node;
   ClusterView& cluster_view;
   UniqueIdAllocator& id_allocator;
-  SnapshotClock& snapshot_clock;
   CommitAnnouncer announcer;
   // As in the last response to a vote, commit or status lookup.
   bool has_change_consumers = false;

@@ -88,8 +88,6 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
       group_by_primary(session.context.cluster_view, std::exchange(round->failed_shard_ids, {}));
   const EventLoop& loop = session.context.loop;
   const TimePoint send_time = loop.get_time();
-  SnapshotClock* clock =
-      session.statement.options.allows_clock_snapshots ? &session.context.snapshot_clock : nullptr;
   for (auto& [peer, group] : groups.get_groups()) {
     proto::SnapshotRequest request = prototype;
     request.mutable_shard_ids()->Assign(group.begin(), group.end());
@@ -97,10 +95,9 @@ void send_round(DriverSession& session, const proto::SnapshotRequest& prototype,
     ++round->pending_count;
     peer->start_call<proto::SnapshotResponse>(
         request, kNoTimeout,
-        [round, &loop, clock, send_time, peer = peer,
+        [round, &loop, send_time, peer = peer,
          shard_ids = std::move(group)](RpcResult<proto::SnapshotResponse> result) {
           round->max_timestamp = std::max(round->max_timestamp, result.response.timestamp());
-          if (clock != nullptr && result.response.has_time_lease()) clock->record_time_lease();
           round->result.has_wait_expired |= result.response.has_wait_expired();
           if (result.response.has_primary_age_nanoseconds()) {
             round->result.min_primary_age = std::min(
@@ -316,32 +313,9 @@ Task<Timestamp> run_snapshot_rounds(DriverSession& session,
   }
 }
 
-prometheus::Counter& get_snapshot_counter(const char* source) {
-  return get_counter("snapshots_total", "Snapshots that this coordinator has taken.",
-                     {{"source", source}});
-}
-
-// Like run_snapshot_rounds, but without a message if the workers' time leases allow that.
 Task<Timestamp> agree_on_snapshot(DriverSession& session, std::span<const RelationId> relation_ids,
                                   std::vector<ShardId>& shard_ids, bool requires_all_shards) {
-  static auto& clock_counter = get_snapshot_counter("clock");
-  static auto& round_counter = get_snapshot_counter("rounds");
-  DriverContext& context = session.context;
   if (shard_ids.empty()) co_return session.latest_timestamp;
-  // A predecessor has no timestamp yet, and only a round waits for it.
-  if (session.statement.options.allows_clock_snapshots &&
-      session.transaction.predecessor_ids.empty()) {
-    const ClusterMap& map = context.cluster_view.get_map();
-    if (const auto snapshot = context.snapshot_clock.try_take_snapshot(
-            context.snapshot_validity.choose_snapshot(map, session.latest_timestamp))) {
-      context.snapshot_validity.check_snapshot(map, snapshot->timestamp);
-      clock_counter.Increment();
-      co_await context.loop.sleep_for(snapshot->delay);
-      session.observe_timestamp(snapshot->timestamp);
-      co_return snapshot->timestamp;
-    }
-  }
-  round_counter.Increment();
   co_return co_await run_snapshot_rounds(session, relation_ids, shard_ids, requires_all_shards);
 }
 

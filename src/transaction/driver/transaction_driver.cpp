@@ -634,13 +634,11 @@ Task<> add_activity(RpcPeer& peer, ShardId shard_id, proto::ActivityResponse& ac
 class LoopTransactionDriver final : public TransactionDriver {
  public:
   LoopTransactionDriver(RpcNode& rpc_node, ClusterView& cluster_view,
-                        UniqueIdAllocator& id_allocator, SnapshotClock& snapshot_clock,
-                        TimestampFloor& floor)
+                        UniqueIdAllocator& id_allocator, TimestampFloor& floor)
       : context_{.loop = rpc_node.get_loop(),
                  .rpc_node = rpc_node,
                  .cluster_view = cluster_view,
                  .id_allocator = id_allocator,
-                 .snapshot_clock = snapshot_clock,
                  .announcer = {rpc_node, cluster_view, floor}} {
     register_id_assignment_handler(rpc_node, id_allocator);
     register_status_relay(rpc_node, cluster_view);
@@ -702,10 +700,8 @@ class LoopTransactionDriver final : public TransactionDriver {
 std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
                                                              ClusterView& cluster_view,
                                                              UniqueIdAllocator& id_allocator,
-                                                             SnapshotClock& snapshot_clock,
                                                              TimestampFloor& floor) {
-  return std::make_unique<LoopTransactionDriver>(rpc_node, cluster_view, id_allocator,
-                                                 snapshot_clock, floor);
+  return std::make_unique<LoopTransactionDriver>(rpc_node, cluster_view, id_allocator, floor);
 }
 
 }  // namespace tessera

@@ -98,11 +98,9 @@ def test_read_after_an_increment_has_a_mutex(cluster, run_statements):
         FROM sales""") == [(sale_count, 0, 10_000 - sale_count)]
 
 
-@pytest.mark.parametrize("clock_snapshots", ["on", "off"])
-def test_lock_protects_a_read_on_another_connection(cluster, clock_snapshots):
+def test_lock_protects_a_read_on_another_connection(cluster):
     session = create_items(cluster, available=10_000)
     reader = cluster.open_session()
-    reader.run_query(f"SET tessera.clock_snapshots = {clock_snapshots}")
 
     def sell(connection, sale_id):
         with connection.transaction():

@@ -17,7 +17,6 @@ CASES = {
     "ShardsUnavailable": ("tessera_unavailable_shards", 0, 3, 1),
     "NoLeadingController": ("tessera_controller_is_leader", 1, 0, 1),
     "DiskFull": ("tessera_disk_full", 0, 1, 0),
-    "ClockRateViolation": ("tessera_clock_rate_violations_total", 0, 1, 0),
     "NodeDown": ('up{job="tessera"}', 1, 0, 2),
     "ShardsUnderReplicated": ("tessera_under_replicated_shards", 0, 1, 10),
     "ShardsUnconfirmed": ("tessera_unconfirmed_shards", 0, 1, 2),

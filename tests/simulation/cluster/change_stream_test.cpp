@@ -107,15 +107,8 @@ TEST_P(ClockStep, CommitArrivesWithinTwoRoundsDespiteAWallClockThatIsAhead) {
   expect_commits_within_two_rounds(/*query=*/"");
 }
 
-// The queries request time leases, which expire during the pause and start again during the loop.
-TEST_P(ClockStep, CommitArrivesWithinTwoRoundsUnderTimeLeases) {
-  const auto& clock_snapshots = get_counter("snapshots_total", "", {{"source", "clock"}});
-  const std::string query = "SELECT sum(balance) FROM accounts";
-  run_statement("SET tessera.clock_snapshots = on");
-  run_statement(query);
-  const double initial_count = clock_snapshots.Value();
-  expect_commits_within_two_rounds(query);
-  EXPECT_GT(clock_snapshots.Value(), initial_count);
+TEST_P(ClockStep, CommitArrivesWithinTwoRoundsBesideSnapshots) {
+  expect_commits_within_two_rounds("SELECT sum(balance) FROM accounts");
 }
 
 TEST_F(ChangeStream, LargeTransactionArrivesWholeAfterItsMerge) {
@@ -448,35 +441,6 @@ TEST_F(IsolatedMajority, CommitFollowsOneFromACorrectedClock) {
   // Each read advances the hybrid clock by at least 1 ns.
   for (int count = 0; count < 1000; ++count) run_statement(make_balance_query(*connected_));
   expect_ordered_commits();
-}
-
-TEST_F(IsolatedMajority, CommitsKeepTheirOrderWhileTimeLeasesExpire) {
-  const auto& clock_snapshots = get_counter("snapshots_total", "", {{"source", "clock"}});
-  const double initial_count = clock_snapshots.Value();
-  run_statement("SET tessera.clock_snapshots = on");
-  for (int count = 0; count < 200; ++count) {
-    run_statement("SELECT sum(balance) FROM accounts");
-    simulator_.run_for(50ms);
-  }
-  ASSERT_GT(clock_snapshots.Value(), initial_count);
-  // The deposits alternate between the two accounts, and start with `connected_`.
-  subscriber_.check_rows = [this] {
-    const auto get_balance = [this](const ScenarioCluster::Account& account) {
-      const auto row = std::ranges::find(subscriber_.rows, std::to_string(account.id),
-                                         [](const auto& values) { return values[0]; });
-      return std::stoi((*row)[1]);
-    };
-    EXPECT_GE(get_balance(*connected_), get_balance(second_));
-    EXPECT_LE(get_balance(*connected_), get_balance(second_) + 1);
-  };
-  start_partition();
-  const TimePoint end_time = client_.get_loop().get_time() + 2s;
-  while (client_.get_loop().get_time() < end_time) {
-    ASSERT_EQ(cluster_.run_query(client_, make_deposit(*connected_)), "");
-    ASSERT_EQ(cluster_.run_query(other_client_, make_deposit(second_)), "");
-  }
-  cluster_.heal_cluster();
-  expect_equal_copy();
 }
 
 TEST_F(ChangeStream, CorrectedClockDelaysNoCommitWithoutControllers) {

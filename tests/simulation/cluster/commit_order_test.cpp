@@ -10,14 +10,12 @@ using Reply = ScenarioCluster::Reply;
 
 // Two sessions deposit in turn, first on a worker with a fast clock. The reader's messages reach
 // the other worker late.
-class CommitOrder : public testing::TestWithParam<std::tuple<const char*, bool>> {
+class CommitOrder : public testing::TestWithParam<const char*> {
  protected:
   void SetUp() override {
     first_.primary->shift_wall_clock(500ms);
-    const auto [isolation_level, allows_clock_snapshots] = GetParam();
-    ASSERT_EQ(cluster_.run_query(reader_, fmt::format("SET default_transaction_isolation = '{}';"
-                                                      "SET tessera.clock_snapshots = {}",
-                                                      isolation_level, allows_clock_snapshots)),
+    ASSERT_EQ(cluster_.run_query(
+                  reader_, fmt::format("SET default_transaction_isolation = '{}'", GetParam())),
               "");
     start_reader();
   }
@@ -83,9 +81,7 @@ TEST_P(CommitOrder, SnapshotHasNoCommitWithoutOneThatWasRead) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Levels, CommitOrder,
-                         testing::Combine(testing::Values("read committed", "repeatable read",
-                                                          "serializable"),
-                                          testing::Bool()));
+                         testing::Values("read committed", "repeatable read", "serializable"));
 
 TEST(Snapshot, SlowAttemptNeedsNoUnrelatedShard) {
   ScenarioCluster cluster;

@@ -279,11 +279,9 @@ TEST(Cutover, RollingRestartCausesNoClientError) {
   }
 }
 
-// A restarted worker is no member of the term of the time leases that preceded its start.
-TEST(Cutover, HandoverWaitsForNoTimeLease) {
+TEST(Cutover, HandoverAfterARestartDelaysNoClient) {
   for (const Duration delay : {250ms, 450ms}) {
     CutoverCluster cluster;
-    cluster.enable_clock_snapshots();
     ClientGroup clients(cluster);
     start_mixed_clients(cluster, clients);
     stop_worker(cluster, cluster.workers[2]);

@@ -210,10 +210,8 @@ class ReleaseAfterReceipts : public DefaultRowLock {
     return answer;
   }
   // `query` returns the participant's balance. The home shard's clock sets the commit timestamp.
-  void check_visibility(const std::string& query, bool allows_clock_snapshots) {
+  void check_visibility(const std::string& query) {
     home.primary->shift_wall_clock(500ms);
-    cluster.run_query(observer,
-                      fmt::format("SET tessera.clock_snapshots = {}", allows_clock_snapshots));
     for (int index = 0; index < 30; ++index) ASSERT_EQ(*start_and_settle(observer, query), "0");
     home.primary->shift_wall_clock(500ms);
     EXPECT_EQ(observe_release(query), "1");
@@ -234,19 +232,13 @@ TEST_F(ReleaseAfterReceipts, FirstWaiterAsksForThemAndGetsThemDirectly) {
   EXPECT_EQ(read_balance(home), "2");
 }
 
-TEST_F(ReleaseAfterReceipts, SnapshotRoundHasThePredecessor) {
-  check_visibility(make_sum_query(), /*allows_clock_snapshots=*/false);
-}
-
-TEST_F(ReleaseAfterReceipts, ClockSnapshotHasThePredecessor) {
-  check_visibility(make_sum_query(), /*allows_clock_snapshots=*/true);
+TEST_F(ReleaseAfterReceipts, SnapshotOfSeveralShardsHasThePredecessor) {
+  check_visibility(make_sum_query());
 }
 
 TEST_F(ReleaseAfterReceipts, JoinOnOneShardHasThePredecessor) {
-  check_visibility(
-      fmt::format("SELECT a.balance FROM accounts a JOIN accounts b USING (id) WHERE id = {}",
-                  participant.id),
-      /*allows_clock_snapshots=*/false);
+  check_visibility(fmt::format(
+      "SELECT a.balance FROM accounts a JOIN accounts b USING (id) WHERE id = {}", participant.id));
 }
 
 TEST_F(ReleaseAfterReceipts, NowaitFindsNoLockOfThePredecessor) {
@@ -268,7 +260,6 @@ TEST_F(ReleaseAfterReceipts, PredecessorIsNotInProgress) {
 TEST_F(ReleaseAfterReceipts, SuccessorWaitsForTheDelayOfEachReceipt) {
   const Reply update = start_and_settle(successor, "BEGIN;" + make_deposit(home));
   find_third_account().primary->set_delays({.network = 4ms});
-  cluster.run_query(observer, "SET tessera.clock_snapshots = false");
   for (int index = 0; index < 30; ++index)
     ASSERT_EQ(*start_and_settle(observer, make_sum_query()), "0");
   // The receipt without a delay arrives last.

@@ -100,12 +100,11 @@ std::vector<std::string> check_recovery(SimulatedCluster& cluster, AppendWorkloa
 
 struct RunOptions {
   bool has_moves = false;
-  bool allows_clock_snapshots = false;
   bool has_default_tables = false;
 };
 
 RunResult run_seed(uint64_t seed, RunOptions options = {}) {
-  const auto [has_moves, allows_clock_snapshots, has_default_tables] = options;
+  const auto [has_moves, has_default_tables] = options;
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   RunResult result;
@@ -116,7 +115,6 @@ RunResult run_seed(uint64_t seed, RunOptions options = {}) {
     if (random() % 2 == 0) shape.replacement_delay = 3s;
   }
   SimulatedCluster cluster(seed, shape);
-  if (allows_clock_snapshots) cluster.enable_clock_snapshots();
   Simulator& simulator = cluster.simulator;
   AppendWorkload workload(cluster, static_cast<int>(3 + random() % 12));
   MessageTap tap(simulator);
@@ -197,19 +195,6 @@ TEST(RandomFaults, KeepEveryPromiseWhileShardsMove) {
   run_seeds(/*has_moves=*/true,
             {"move for request: done", "move for request: canceled", "move for rebalance: done",
              "move for drain: done", "move for replacement: done", "tessera_remove_node 00000"});
-}
-
-TEST(RandomFaults, KeepEveryPromiseWithClockSnapshots) {
-  const auto& clock_snapshots = get_counter("snapshots_total", "", {{"source", "clock"}});
-  const double initial_count = clock_snapshots.Value();
-  for (const uint64_t seed : list_seeds(/*default_count=*/16)) {
-    fmt::print(stderr, "seed {}\n", seed);
-    const RunResult result =
-        run_seed(seed, {.has_moves = seed % 2 == 0, .allows_clock_snapshots = true});
-    ASSERT_THAT(result.violations, testing::IsEmpty())
-        << "replay with TESSERA_FIRST_SEED=" << seed << " TESSERA_SEED_COUNT=1";
-  }
-  EXPECT_GT(clock_snapshots.Value(), initial_count);
 }
 
 TEST(RandomFaults, KeepEveryPromiseWithReceipts) {

@@ -124,11 +124,6 @@ std::vector<SimulatedProcess*> SimulatedCluster::list_processes() {
   return processes;
 }
 
-void SimulatedCluster::enable_clock_snapshots() {
-  for (CoordinatorNode& node : coordinators)
-    node.session_startup.parameters.emplace_back("tessera.clock_snapshots", "on");
-}
-
 void SimulatedCluster::heal_cluster() {
   simulator.heal_partitions();
   simulator.get_options().connection_reset_probability = 0;

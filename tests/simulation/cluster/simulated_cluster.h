@@ -62,8 +62,6 @@ class SimulatedCluster {
   ~SimulatedCluster() { simulator.crash_all_processes(); }
 
   [[nodiscard]] std::vector<SimulatedProcess*> list_processes();
-  // Sets tessera.clock_snapshots in the sessions that start from now on.
-  void enable_clock_snapshots();
   // Ends all faults and starts the processes that are down.
   void heal_cluster();
   // A `node_name` replaces the name of the process, which still determines the address.

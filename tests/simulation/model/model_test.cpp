@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "common/metrics.h"
 #include "simulation/model/model_workload.h"
 
 namespace tessera::model {
@@ -11,11 +10,9 @@ namespace {
 
 // `adjust_options` overrides some of the options that each seed draws.
 void run_seeds(void (*adjust_options)(WorkloadOptions&), uint64_t default_seed_count,
-               std::initializer_list<const char*> required_paths, bool always_spills = false,
-               bool allows_clock_snapshots = false) {
+               std::initializer_list<const char*> required_paths, bool always_spills = false) {
   expect_no_violations(
       [&](SimulatedCluster& cluster, std::mt19937_64& engine) {
-        if (allows_clock_snapshots) cluster.enable_clock_snapshots();
         RandomSource random(engine());
         WorkloadOptions options(random);
         adjust_options(options);
@@ -30,15 +27,6 @@ TEST(Model, MixedFeatures) {
              "recovery at a savepoint", "status in progress", "error 08007", "error 23503",
              "error 23505", "error 23514", "error 40P01", "error 55P03", "error 57014",
              "restored and committed", "move for request: done"});
-}
-
-TEST(Model, ClockSnapshots) {
-  const auto& clock_snapshots = get_counter("snapshots_total", "", {{"source", "clock"}});
-  const double initial_count = clock_snapshots.Value();
-  run_seeds([](WorkloadOptions& /*options*/) {}, /*default_seed_count=*/6,
-            {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}, /*always_spills=*/false,
-            /*allows_clock_snapshots=*/true);
-  EXPECT_GT(clock_snapshots.Value(), initial_count);
 }
 
 TEST(Model, SchemaChanges) {

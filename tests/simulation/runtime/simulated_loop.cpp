@@ -26,8 +26,6 @@ TimePoint SimulatedLoop::get_time() const {
   return simulator_.events_->get_time() + process_.monotonic_clock_offset_;
 }
 
-TimePoint SimulatedLoop::get_raw_time() const { return process_.get_raw_time(); }
-
 uint64_t SimulatedLoop::get_wall_time() const {
   return (kInitialWallTime + simulator_.get_elapsed_time() + process_.wall_clock_offset_).count();
 }

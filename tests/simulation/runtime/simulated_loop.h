@@ -17,7 +17,6 @@ class SimulatedLoop : public EventLoop, public Network {
   explicit SimulatedLoop(SimulatedProcess& process);
 
   [[nodiscard]] TimePoint get_time() const override;
-  [[nodiscard]] TimePoint get_raw_time() const override;
   [[nodiscard]] uint64_t get_wall_time() const override;
   uint64_t generate_random() override { return simulator_.generate_random(); }
   Network& get_network() override { return *this; }

@@ -77,17 +77,6 @@ void SimulatedProcess::add_crash_handler(std::function<void(const CrashOptions&)
   crash_handlers_.push_back(std::move(handler));
 }
 
-void SimulatedProcess::set_raw_clock_rate(double rate) {
-  rate_change_raw_time_ = get_raw_time();
-  rate_change_time_ = simulator_.get_elapsed_time();
-  raw_clock_rate_ = rate;
-}
-
-TimePoint SimulatedProcess::get_raw_time() const {
-  const Duration duration = simulator_.get_elapsed_time() - rate_change_time_;
-  return rate_change_raw_time_ + std::chrono::duration_cast<Duration>(duration * raw_clock_rate_);
-}
-
 void SimulatedProcess::pause_process() { is_paused_ = is_running_; }
 
 void SimulatedProcess::resume_process() {

@@ -101,9 +101,6 @@ class SimulatedProcess : public Runtime {
     max_earlier_wall_clock_error_ = get_max_wall_clock_error();
     wall_clock_offset_ += offset;
   }
-  // The raw clock advances by `rate` nanoseconds per simulated one from now on.
-  void set_raw_clock_rate(double rate);
-  [[nodiscard]] TimePoint get_raw_time() const;
   // The largest absolute offset that the wall clock has had.
   [[nodiscard]] Duration get_max_wall_clock_error() const {
     return std::max(max_earlier_wall_clock_error_, std::chrono::abs(wall_clock_offset_));
@@ -133,10 +130,6 @@ class SimulatedProcess : public Runtime {
   Duration monotonic_clock_offset_;
   Duration wall_clock_offset_;
   Duration max_earlier_wall_clock_error_{};
-  double raw_clock_rate_ = 1;
-  // The simulator's elapsed time and the raw clock at the last change of `raw_clock_rate_`.
-  Duration rate_change_time_{};
-  TimePoint rate_change_raw_time_{monotonic_clock_offset_};
   ProcessDelays delays_;
   // Counts the crashes.
   uint64_t crash_count_ = 0;

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "common/timestamp_floor.h"
-#include "metadata/time/snapshot_clock.h"
 #include "simulation/runtime/simulator.h"
 #include "transaction/distributed_transaction.h"
 #include "unit/transaction/scripted_quorum_client.h"
@@ -118,10 +117,9 @@ class DriverTest : public testing::Test {
   ClusterView view_{node_, std::make_unique<ScriptedQuorumClient>(node_.get_loop())};
   ScriptedQuorumClient& quorum_ = static_cast<ScriptedQuorumClient&>(view_.get_quorum());
   SequentialIdAllocator id_allocator_;
-  SnapshotClock snapshot_clock_{node_.get_loop(), [] {}};
   TimestampFloor floor_;
   std::unique_ptr<TransactionDriver> driver_ =
-      create_transaction_driver(node_, view_, id_allocator_, snapshot_clock_, floor_);
+      create_transaction_driver(node_, view_, id_allocator_, floor_);
   std::unique_ptr<DistributedTransaction> transaction_;
   uint32_t savepoint_id_ = 0;
 };

@@ -7,7 +7,6 @@
 #include "metadata/admin_client.h"
 #include "metadata/control_nodes.pb.h"
 #include "metadata/quorum/quorum.pb.h"
-#include "metadata/time/time_sampler.h"
 #include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
 #include "transaction/shard_loads.h"
@@ -33,12 +32,11 @@ std::string_view format_role(NodeRole role) {
 
 Task<> write_nodes(SessionContext& session, SystemRows& rows) {
   LoopContext& loop = session.loop;
-  const NodeInfo* time_server = find_time_server(loop.cluster_view.get_map());
   const auto& members = loop.cluster_view.get_map().quorum->generation().members();
   for (const auto& [node_id, node] : loop.cluster_view.get_map().nodes) {
     rows.add_values({node_id, node.name, format_role(node.role), node.rpc_address, node.zone,
                      Value::from_integer(node.loop_count), node.is_alive, node.is_draining,
-                     node.is_suspected, node.is_abandoned, &node == time_server,
+                     node.is_suspected, node.is_abandoned,
                      encode_cluster_version(node.supported_versions.max),
                      encode_cluster_version(loop.cluster_view.get_map().cluster_version),
                      std::ranges::count(members, node_id, &proto::QuorumProcess::node_id) != 0});
@@ -176,13 +174,12 @@ Task<> write_prepared_transactions(SessionContext& session, SystemRows& rows) {
 }  // namespace
 
 void add_cluster_views(SystemTableList& list) {
-  list.add_session_view(
-      "tessera_nodes",
-      "node_id int8, name text, role text, address text, zone text, "
-      "thread_count int4, is_alive bool, is_draining bool, is_suspected bool, "
-      "is_abandoned bool, is_time_server bool, max_cluster_version int8, cluster_version int8, "
-      "is_quorum_member bool",
-      write_nodes);
+  list.add_session_view("tessera_nodes",
+                        "node_id int8, name text, role text, address text, zone text, "
+                        "thread_count int4, is_alive bool, is_draining bool, is_suspected bool, "
+                        "is_abandoned bool, max_cluster_version int8, cluster_version int8, "
+                        "is_quorum_member bool",
+                        write_nodes);
   list.add_session_view("tessera_shards",
                         "shard_id int8, primary_worker text, replica_workers text, epoch int8, "
                         "size_bytes int8, reads_per_second float8, writes_per_second float8",

@@ -1,4 +1,4 @@
-// Real-time order of snapshots under random faults, with hardware clocks of different rates.
+// Real-time order of snapshots under random faults, with wall clocks that step in both directions.
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 
-#include "common/metrics.h"
 #include "simulation/cluster/faulted_workload.h"
 
 namespace tessera {
@@ -15,13 +14,8 @@ namespace {
 // Write number n raises one or two rows to n, so a row's value names the last write in a snapshot.
 class RealTimeOrderWorkload final : public FaultedWorkload {
  public:
-  explicit RealTimeOrderWorkload(SimulatedCluster& cluster) : FaultedWorkload(cluster, {}) {
-    cluster.enable_clock_snapshots();
-    for (SimulatedProcess* process : cluster.list_processes()) {
-      clocks_.push_back({process, 1 + draw_below(90) / 1000.0});
-      process->set_raw_clock_rate(clocks_.back().base_rate);
-    }
-  }
+  explicit RealTimeOrderWorkload(SimulatedCluster& cluster)
+      : FaultedWorkload(cluster, {}), processes_(cluster.list_processes()) {}
 
   Task<> create_table(SqlClient& client) const override {
     co_await client.execute_with_retries(
@@ -32,24 +26,20 @@ class RealTimeOrderWorkload final : public FaultedWorkload {
   }
 
   Task<std::vector<std::string>> check_final_state(SqlClient& /*client*/) override {
-    path_counts_["clock snapshot"] =
-        static_cast<int>(clock_snapshots_.Value() - initial_clock_snapshot_count_);
     co_return violations_;
   }
 
  private:
   static constexpr int kRowCount = 8;
   using Values = std::array<size_t, kRowCount>;
-  struct RawClock {
-    SimulatedProcess* process = nullptr;
-    double base_rate = 1;
-  };
 
   [[nodiscard]] int get_burst_length() const override { return 20; }
 
   Task<> run_operation(SqlClient& client) override {
-    const RawClock& clock = clocks_[draw_below(static_cast<int>(clocks_.size()))];
-    clock.process->set_raw_clock_rate(clock.base_rate + draw_below(400) / 1e6);
+    if (draw_below(50) == 0) {
+      processes_[draw_below(static_cast<int>(processes_.size()))]->shift_wall_clock(
+          (draw_below(400) - 200) * 1ms);
+    }
     // A new session has seen no timestamp.
     client.close_session();
     return draw_below(2) == 0 ? write_rows(client) : check_snapshot(client);
@@ -68,7 +58,6 @@ class RealTimeOrderWorkload final : public FaultedWorkload {
   }
 
   Task<> check_snapshot(SqlClient& client) {
-    if (draw_below(8) == 0) co_await client.execute_query("SET tessera.clock_snapshots = off");
     const Values initial_values = known_values_;
     const bool is_repeatable_read = draw_below(2) == 0;
     size_t first_later_write = SIZE_MAX;
@@ -102,21 +91,19 @@ class RealTimeOrderWorkload final : public FaultedWorkload {
     }
   }
 
-  std::vector<RawClock> clocks_;
+  const std::vector<SimulatedProcess*> processes_;
   // The highest values that have been acknowledged or read.
   Values known_values_{};
   // `known_values_` at the start of each write. Write 0 is the initial state.
   std::vector<Values> known_values_by_write_{Values{}};
-  prometheus::Counter& clock_snapshots_ = get_counter("snapshots_total", "", {{"source", "clock"}});
-  const double initial_clock_snapshot_count_ = clock_snapshots_.Value();
 };
 
-TEST(TimeLeaseFaults, SnapshotsFollowRealTimeOrder) {
+TEST(RealTimeOrderFaults, SnapshotsFollowRealTimeOrder) {
   expect_no_violations(
       [](SimulatedCluster& cluster, std::mt19937_64& /*random*/) {
         return std::make_unique<RealTimeOrderWorkload>(cluster);
       },
-      /*default_seed_count=*/12, "checked snapshot", {"clock snapshot", "move for request: done"});
+      /*default_seed_count=*/12, "checked snapshot", {"move for request: done"});
 }
 
 }  // namespace
