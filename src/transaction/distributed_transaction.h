@@ -15,6 +15,7 @@
 
 namespace tessera {
 
+class RealTimeOrder;
 class TimestampFloor;
 
 // kUnknown: the id is past the retention period.
@@ -44,6 +45,10 @@ class DistributedTransaction : public StatementDriver {
  public:
   // Returns the transaction's id if a request of its last statement has committed it, otherwise 0.
   [[nodiscard]] virtual TransactionId get_committed_id() const = 0;
+
+  virtual RealTimeOrder& get_order() = 0;
+  // Returns a RoundNumber that is fresh for the start of the current statement.
+  virtual uint64_t request_statement_round() = 0;
 
   // No later commit of the session is below this timestamp, which observe_timestamp raises.
   [[nodiscard]] virtual Timestamp get_latest_timestamp() const = 0;

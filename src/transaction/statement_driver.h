@@ -44,6 +44,8 @@ struct StatementRecord {
   StatementOptions options;
   // Tags the statement's writes. It increases with each statement of a transaction, nested or not.
   uint32_t command_id = 0;
+  // The RoundNumber that is fresh for the statement's start, or 0 until one has been requested.
+  uint64_t round = 0;
   // 0 unless the coordinator has fixed the snapshot.
   Timestamp snapshot = 0;
   // If not 0, the statement sees only the writes of the commands before this one.

@@ -11,6 +11,7 @@
 #include "transaction/driver/driver_context.h"
 #include "transaction/driver/retry_policy.h"
 #include "transaction/read_set.h"
+#include "transaction/real_time_order.h"
 #include "transaction/snapshot_timing.h"
 
 namespace tessera {
@@ -160,6 +161,25 @@ struct DriverSession {
   std::shared_ptr<PendingAborts> pending_aborts;
   // Can be empty.
   std::function<void()> blocked_probe_listener{};
+  RealTimeOrder order{context.loop, context.quorum};
+
+  [[nodiscard]] RoundPriority get_round_priority() const {
+    return transaction.holds_hot_lock ? RoundPriority::kUrgent : RoundPriority::kNormal;
+  }
+  // Returns a round that is fresh for the start of the current statement.
+  RoundNumber request_statement_round() {
+    if (statement.round == 0) statement.round = order.request_round(get_round_priority());
+    return statement.round;
+  }
+  // Throws the cancellation, or 40001 without a majority.
+  Task<QuorumValues> wait_for_bound(RoundNumber round) {
+    return order.wait_for_bound(round, &cancellation);
+  }
+  // The session has learned of commits up to `timestamp`.
+  void reveal_timestamp(Timestamp timestamp) {
+    observe_timestamp(timestamp);
+    order.reveal_timestamp(timestamp, get_round_priority());
+  }
 
   const std::shared_ptr<PendingAborts>& open_pending_aborts() {
     if (!pending_aborts) pending_aborts = std::make_shared<PendingAborts>();

@@ -125,6 +125,9 @@ class DriverTransaction final : public DistributedTransaction {
     return ids;
   }
 
+  RealTimeOrder& get_order() override { return session_.order; }
+  RoundNumber request_statement_round() override { return session_.request_statement_round(); }
+
   [[nodiscard]] Timestamp get_latest_timestamp() const override {
     return session_.latest_timestamp;
   }
