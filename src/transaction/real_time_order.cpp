@@ -14,8 +14,8 @@ void throw_if_canceled(const RealTimeOrder::Cancellation* cancellation) {
 }  // namespace
 
 SqlError make_quorum_error() {
-  return SqlError(SqlState::kSerializationFailure,
-                  "could not reach a majority of the timestamp quorum")
+  return SqlError(SqlState::kSerializationFailure, "the timestamp quorum is unavailable")
+      .with_detail("A majority of its members has not answered.")
       .with_hint("The transaction did not commit and can be retried.");
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/sql_error.h"
 #include "metadata/quorum/quorum_client.h"
+#include "runtime/task.h"
 
 namespace tessera {
 

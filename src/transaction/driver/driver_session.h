@@ -161,7 +161,7 @@ struct DriverSession {
   std::shared_ptr<PendingAborts> pending_aborts;
   // Can be empty.
   std::function<void()> blocked_probe_listener{};
-  RealTimeOrder order{context.loop, context.quorum};
+  RealTimeOrder order{context.loop, context.cluster_view.get_quorum()};
 
   [[nodiscard]] RoundPriority get_round_priority() const {
     return transaction.holds_hot_lock ? RoundPriority::kUrgent : RoundPriority::kNormal;
