@@ -88,7 +88,7 @@ class NotificationRelay {
   // does not prove that after a pause in which the clocks have stopped. Throws 40001.
   Task<> confirm_primary() {
     const std::shared_ptr<ShardParticipant> primary = shards_.find_primary(kNotificationShardId);
-    co_await primary->wait_for_lease(/*timestamp=*/0, primary->start_confirmation_round());
+    co_await primary->confirm_primary();
   }
 
   // Only the queue of the immediate predecessor has all notifications.

@@ -112,9 +112,6 @@ class ShardChangeReader {
   [[nodiscard]] bool can_have_changes() const {
     return primary_->get_max_timestamp() >= first_timestamp_;
   }
-  [[nodiscard]] Duration get_response_delay() const {
-    return primary_->get_response_delay(last_timestamp_);
-  }
 
   // Like MvccStore::scan_change_index.
   Task<std::optional<std::string>> scan_index(KeyRange range, size_t max_key_count,
@@ -373,7 +370,6 @@ Task<proto::ChangeBatch> read_changes(ShardSet& shards, const proto::ChangeBatch
   EventLoop& loop = shards.get_environment().loop;
   std::deque<ShardChangeReader> readers;
   ChangeBatchBuilder builder(loop, request);
-  TimePoint response_time = loop.get_time();
   // During a rebalance, some shard of a loop is changing its primary most of the time.
   std::vector<ShardId> unavailable_ids;
   for (const ShardId shard_id : request.shard_ids()) {
@@ -382,7 +378,6 @@ Task<proto::ChangeBatch> read_changes(ShardSet& shards, const proto::ChangeBatch
       reader = &readers.emplace_back(shards, shard_id, request.first_timestamp(),
                                      request.last_timestamp());
       if (!reader->can_have_changes()) continue;
-      response_time = std::max(response_time, loop.get_time() + reader->get_response_delay());
       co_await builder.add_shard(*reader);
     } catch (const SqlError& error) {
       if (error.sqlstate != SqlState::kSerializationFailure) throw;
@@ -393,8 +388,6 @@ Task<proto::ChangeBatch> read_changes(ShardSet& shards, const proto::ChangeBatch
   PoolCharge charge = create_response_charge(shards);
   proto::ChangeBatch batch = co_await builder.read_batch(charge);
   batch.mutable_unavailable_shard_ids()->Assign(unavailable_ids.begin(), unavailable_ids.end());
-  if (const TimePoint now = loop.get_time(); now < response_time)
-    co_await loop.sleep_for(response_time - now);
   co_return batch;
 }
 
@@ -429,7 +422,6 @@ Task<proto::ChangePage> read_changes(ShardSet& shards, const proto::ChangePageRe
   ShardChangeReader reader(shards, request.shard_id(), request.timestamp(), request.timestamp());
   proto::ChangePage page;
   if (!reader.can_have_changes()) co_return page;
-  const Duration delay = reader.get_response_delay();
   RowChanges& changes = *page.mutable_changes();
   const std::optional<std::string> resume_key = co_await (
       request.has_filter() ? read_indexed_page(loop, reader, request, changes)
@@ -438,7 +430,6 @@ Task<proto::ChangePage> read_changes(ShardSet& shards, const proto::ChangePageRe
   if (resume_key) page.set_resume_key(*resume_key);
   PoolCharge charge = create_response_charge(shards);
   charge.grow_to(page.ByteSizeLong() + changes.size() * kChangeOverhead);
-  if (delay > Duration::zero()) co_await loop.sleep_for(delay);
   co_return page;
 }
 

@@ -49,6 +49,8 @@ void ChannelSessionClient::send_data_row(std::span<const WireValue> values) {
 
 void ChannelSessionClient::send_command_complete(std::string_view command_tag) {
   MessageWriter(output_, 'C').write_string(command_tag);
+  // It can acknowledge a commit, which a later error must not hide.
+  channel_.mark_released_output();
 }
 
 void ChannelSessionClient::send_empty_query_response() { write_empty_message(output_, 'I'); }
@@ -129,6 +131,7 @@ void ChannelSessionClient::send_copy_data(std::string_view data) {
 void ChannelSessionClient::send_copy_done() { write_empty_message(output_, 'c'); }
 
 void ChannelSessionClient::terminate_connection(const SqlError& error) {
+  channel_.discard_withheld_output();
   write_error_message(output_, 'E', "FATAL", error);
   channel_.begin_close();
 }

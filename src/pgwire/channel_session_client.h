@@ -38,6 +38,10 @@ class ChannelSessionClient : public SessionClient {
   [[nodiscard]] bool has_input() const override { return channel_.has_input(); }
   [[nodiscard]] uint64_t get_read_count() const override { return channel_.get_read_count(); }
 
+  bool set_output_gate(OutputGate* gate) override {
+    channel_.set_output_gate(gate);
+    return true;
+  }
   void set_interruption(const SqlError* error) override { channel_.set_interruption(error); }
   void set_stall_timeout(Duration timeout) override { channel_.set_stall_timeout(timeout); }
   void terminate_connection(const SqlError& error) override;

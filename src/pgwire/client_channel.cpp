@@ -20,6 +20,8 @@ constexpr size_t kOutputFullSize = size_t{64} << 10;
 // A connection that waits for its client keeps no larger buffer.
 constexpr size_t kMaxIdleBufferCapacity = size_t{4} << 10;
 constexpr size_t kPrefetchedBufferSize = 192;
+// For a notice of a statement that continues.
+constexpr Duration kGatePollInterval = 1ms;
 constexpr char kCopyDataType = 'd';
 constexpr size_t kMaxBufferedCopyDataSize = size_t{1} << 20;
 // PostgreSQL regards a greater length as malformed.
@@ -34,6 +36,10 @@ SqlError make_disconnect_error() {
 ClientChannel::ClientChannel(ChannelGroup& group, std::unique_ptr<Stream> stream)
     : group_(group), stream_(std::move(stream)) {
   stream_->attach_to_loop(group.loop, *this);
+}
+
+ClientChannel::~ClientChannel() {
+  if (gate_timer_id_ != 0) group_.loop.cancel_timer(gate_timer_id_);
 }
 
 Task<> ClientChannel::start_tls(TlsAcceptor& acceptor) {
@@ -168,7 +174,8 @@ void ClientChannel::request_flush() {
 void ClientChannel::flush_channels(ChannelGroup& group) {
   group.outputs.clear();
   for (ClientChannel& channel : group.flush_queue) {
-    if (!channel.is_write_blocked_ && !channel.is_broken_ && !channel.output_.is_empty())
+    if (!channel.is_write_blocked_ && !channel.is_broken_ && !channel.output_.is_empty() &&
+        channel.is_gate_open())
       group.outputs.push_back({channel.stream_.get(), &channel.output_});
   }
   group.loop.get_network().write_outputs(group.outputs);
@@ -181,6 +188,7 @@ void ClientChannel::flush_channels(ChannelGroup& group) {
 }
 
 Task<bool> ClientChannel::flush_output(TimePoint deadline, bool ends_at_input) {
+  if (!is_gate_open()) co_await wait_for_gate();
   write_output();
   // A client that reads without a pause must not monopolize the loop.
   if (!is_write_blocked_) co_await group_.loop.yield_thread();
@@ -198,6 +206,26 @@ Task<bool> ClientChannel::flush_output(TimePoint deadline, bool ends_at_input) {
   co_return !is_broken_;
 }
 
+void ClientChannel::set_output_gate(OutputGate* gate) {
+  discard_withheld_output();
+  gate_ = gate;
+}
+
+void ClientChannel::discard_withheld_output() {
+  if (is_gate_open()) return;
+  output_.truncate_bytes(std::min(released_size_, output_.get_size()));
+  gate_->record_discarded_output();
+}
+
+void ClientChannel::schedule_withheld_write() {
+  if (gate_timer_id_ != 0) return;
+  gate_timer_id_ = group_.loop.start_timer(group_.loop.get_time() + kGatePollInterval, [this] {
+    gate_timer_id_ = 0;
+    // A held cycle has started after the withheld output was written.
+    if (!cycle_mark_.is_held) write_output();
+  });
+}
+
 bool ClientChannel::try_hold_cycle() {
   if (is_write_blocked_ || is_output_full()) return false;
   // The requested flush of earlier cycles must not include this one.
@@ -206,6 +234,7 @@ bool ClientChannel::try_hold_cycle() {
         stream_->write_bytes(output_.get_bytes().substr(0, cycle_mark_.output_size));
     output_.consume_bytes(result.byte_count);
     cycle_mark_.output_size -= result.byte_count;
+    released_size_ -= std::min(released_size_, result.byte_count);
     if (cycle_mark_.output_size > 0) return false;
     unlink();
   }
@@ -218,6 +247,7 @@ void ClientChannel::rewind_cycle(const CycleMark& mark) {
   input.append_bytes(mark.input);
   input_ = std::move(input);
   output_.truncate_bytes(mark.output_size);
+  released_size_ = mark.output_size;
   mark_cycle();
 }
 
@@ -279,12 +309,14 @@ void ClientChannel::handle_writable() {
 void ClientChannel::write_output() {
   release_cycle();
   if (is_write_blocked_) return;
+  if (!is_gate_open()) return schedule_withheld_write();
   if (is_broken_ || !output_.write_to_stream(*stream_)) {
     is_broken_ = true;
     output_ = {};
     stop_input();
   }
   is_write_blocked_ = !output_.is_empty();
+  released_size_ = output_.get_size();
 }
 
 void ClientChannel::end_input() {

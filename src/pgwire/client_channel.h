@@ -10,6 +10,7 @@
 
 #include "common/sql_error.h"
 #include "pgwire/login_queue.h"
+#include "pgwire/output_gate.h"
 #include "runtime/admission_queue.h"
 #include "runtime/byte_queue.h"
 #include "runtime/network.h"
@@ -40,6 +41,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   };
 
   ClientChannel(ChannelGroup& group, std::unique_ptr<Stream> stream);
+  ~ClientChannel() override;
 
   // Writes the output, and continues as the server of a TLS session. Throws SqlError 08P01 if input
   // is waiting, which a third party could have inserted.
@@ -83,6 +85,18 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   // `deadline` passes, and with `ends_at_input` also instead of waiting while has_input is true.
   Task<bool> flush_output(TimePoint deadline = TimePoint::max(), bool ends_at_input = false);
 
+  // As in SessionClient. flush_output waits for the gate, and throws its error.
+  void set_output_gate(OutputGate* gate);
+  [[nodiscard]] bool is_gate_open() const { return gate_ == nullptr || gate_->is_open(); }
+  // Requires that the gate is closed.
+  Task<> wait_for_gate() { return gate_->wait_until_open(); }
+  // If the gate is open, discard_withheld_output keeps the present output.
+  void mark_released_output() {
+    if (is_gate_open()) released_size_ = output_.get_size();
+  }
+  // Opens the gate.
+  void discard_withheld_output();
+
   // Records the positions of the input and the output before the first message of a cycle.
   void mark_cycle() { cycle_mark_ = {peek_input(), output_.get_size()}; }
   // The result is empty after a write or a wait for input.
@@ -113,6 +127,7 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   [[nodiscard]] TimePoint compute_stall_deadline() const;
   static void flush_channels(ChannelGroup& group);
   void write_output();
+  void schedule_withheld_write();
   void end_input();
 
   ChannelGroup& group_;
@@ -122,6 +137,10 @@ class ClientChannel : public boost::intrusive::list_base_hook<WaitQueue::AutoUnl
   ByteQueue read_ahead_;
   ByteQueue output_;
   CycleMark cycle_mark_;
+  OutputGate* gate_ = nullptr;
+  // The size of the prefix of `output_` that does not depend on the gate.
+  size_t released_size_ = 0;
+  TimerId gate_timer_id_ = 0;
   WaitQueue progress_;
   Callback disconnect_handler_;
   const SqlError* interruption_ = nullptr;

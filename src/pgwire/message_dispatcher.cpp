@@ -183,7 +183,8 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
     const bool ends_cycle =
         message->type == kSync || message->type == kQuery || message->type == kFunctionCall;
     is_skipping_until_sync = false;
-    bool has_failed = false;
+    std::unique_ptr<SqlError> failure;
+    channel_.mark_released_output();
     try {
       if (refusal) {
         // As after any other error, a later Bind must not find the previous unnamed statement.
@@ -199,9 +200,15 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
       }
       if (std::optional<Task<>> task = handle_message(*message)) co_await *task;
       if (channel_.is_output_full()) co_await session_.acquire_deferred_snapshots();
+      // The statements of a pipeline share one wait.
+      if (!channel_.is_gate_open() && (ends_cycle || message->type == kFlush ||
+                                       channel_.is_output_full() || !channel_.has_input()))
+        co_await channel_.wait_for_gate();
     } catch (const SqlError& error) {
-      if (session_.is_termination(error))
+      if (session_.is_termination(error)) {
+        channel_.discard_withheld_output();
         co_return write_error_message(output_, 'E', "FATAL", error);
+      }
       // The undo releases the channel's own mark.
       if (const auto mark = channel_.get_cycle_mark();
           mark.is_held && session_.try_undo_cycle(error)) {
@@ -210,11 +217,10 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
         is_rewound = true;
         continue;
       }
-      report_error(error);
+      failure = std::make_unique<SqlError>(error);
       is_skipping_until_sync = !ends_cycle;
-      has_failed = true;
     }
-    if (has_failed) co_await session_.wait_for_releases();
+    if (failure) co_await report_error(std::move(failure));
     if (!ends_cycle) continue;
     status = session_.enter_idle_state();
     needs_admission = is_idle_ = status == BlockStatus::kIdle;
@@ -222,14 +228,21 @@ Task<> MessageDispatcher::dispatch_messages(BlockStatus status) {
   }
 }
 
-void MessageDispatcher::report_error(const SqlError& error) {
-  get_counter("errors_total", "Errors sent to clients.",
-              {{"sqlstate", format_sqlstate(error.sqlstate)}})
-      .Increment();
+Task<> MessageDispatcher::report_error(std::unique_ptr<SqlError> error) {
   session_.fail_transaction();
-  write_error_message(output_, 'E', "ERROR", error);
+  try {
+    if (!channel_.is_gate_open()) co_await channel_.wait_for_gate();
+  } catch (SqlError& gate_error) {
+    channel_.discard_withheld_output();
+    if (error->sqlstate != SqlState::kTransactionResolutionUnknown) *error = std::move(gate_error);
+  }
+  get_counter("errors_total", "Errors sent to clients.",
+              {{"sqlstate", format_sqlstate(error->sqlstate)}})
+      .Increment();
+  write_error_message(output_, 'E', "ERROR", *error);
   // A Flush that the client is waiting for would be skipped.
   channel_.request_flush();
+  co_await session_.wait_for_releases();
 }
 
 Task<> MessageDispatcher::wait_for_admission() {
@@ -408,6 +421,7 @@ void MessageDispatcher::handle_close(MessageReader reader) {
 
 void MessageDispatcher::send_ready_for_query(BlockStatus status) {
   MessageWriter(output_, 'Z').write_byte(static_cast<char>(status));
+  channel_.mark_released_output();
   channel_.request_flush();
 }
 

@@ -32,7 +32,8 @@ class MessageDispatcher {
 
  private:
   std::optional<FrontendMessage> take_message();
-  void report_error(const SqlError& error);
+  // `error` can be replaced by that of the output gate.
+  Task<> report_error(std::unique_ptr<SqlError> error);
   Task<> wait_for_admission();
   // Returns the remaining work, if the message has any that can suspend.
   std::optional<Task<>> handle_message(FrontendMessage message);

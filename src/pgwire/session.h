@@ -17,6 +17,8 @@
 
 namespace tessera {
 
+class OutputGate;
+
 enum class WireFormat : uint8_t { kText = 0, kBinary = 1 };
 // The values are the status bytes of ReadyForQuery.
 enum class BlockStatus : char { kIdle = 'I', kInBlock = 'T', kFailed = 'E' };
@@ -92,6 +94,10 @@ class SessionClient {
   [[nodiscard]] virtual bool has_input() const { return false; }
   // Counts the reads of the connection that have returned bytes. It is 0 without a connection.
   [[nodiscard]] virtual uint64_t get_read_count() const { return 0; }
+
+  // Returns true if no output is written while `gate` is closed. A null `gate` removes it, and
+  // discards the output that it withholds.
+  virtual bool set_output_gate(OutputGate* /*gate*/) { return false; }
 
   // While `error` is not null, flush_output and read_copy_data throw it instead of waiting for the
   // client, also if they are waiting already. It must stay valid until the next call.

@@ -23,11 +23,6 @@ enum class DiskWriteKind : uint8_t { kValue, kSpilledDeletion };
 // The largest payload of one log entry.
 inline constexpr size_t kMaxEntryPayloadSize = size_t{128} << 20;
 
-// Numbers the moments of one event loop after which a quorum must answer a message. 0 needs none.
-using ConfirmationRound = uint64_t;
-// Equal for two primaries of one event loop only if the same answers confirm a round for both.
-using QuorumKey = std::vector<uint64_t>;
-
 // What a shard's state machine may do with its replica. Calls never reenter the state machine.
 class Replica {
  public:
@@ -46,16 +41,9 @@ class Replica {
   // True only if has_lease is true for every replica of this event loop that is between
   // start_primary and stop_primary. It usually takes constant time, and requests no renewal.
   virtual bool has_shared_lease(Timestamp /*timestamp*/) { return false; }
-  // A lease outlasts a pause during which the clocks stop. These two prove without a clock that no
-  // other primary had served when the round started. A round is valid for all replicas of the loop.
-  virtual ConfirmationRound start_confirmation_round() = 0;
-  // Returns null if a quorum has confirmed `round`. Otherwise asks a quorum, or with `asks_all` all
-  // followers, and returns a queue that one of the answers notifies. Requires a serving primary.
-  virtual WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all) = 0;
-  // Requires a serving primary.
-  [[nodiscard]] virtual QuorumKey make_quorum_key() const = 0;
-  // Increases whenever the QuorumKey of any primary of this event loop may have changed.
-  [[nodiscard]] virtual uint64_t get_quorum_generation() const = 0;
+  // Returns a timestamp above which every primary starts that replaces this one without its consent,
+  // or 0 unless it is serving. Unlike a lease, this needs no clock.
+  [[nodiscard]] virtual Timestamp get_ceiling() const = 0;
   // True if a quorum has answered requests that were sent at most kMajorityLossTimeout ago. Unlike
   // the condition for stop_primary, this discounts no stall.
   [[nodiscard]] virtual bool has_recent_quorum() const = 0;

@@ -54,8 +54,8 @@ Task<> RealTimeOrder::wait_until_stable(const Cancellation* cancellation) {
     if (poll_count > 0) throw_if_canceled(cancellation);
     has_timed_out_ |= poll_count == kMaxPollCount;
     if (has_timed_out_) throw make_quorum_error();
-    co_await quorum_.wait_until_stable({.timestamp = revealed_timestamp_},
-                                       loop_.get_time() + kCancellationPollInterval);
+    const TimePoint deadline = loop_.get_time() + kCancellationPollInterval;
+    if (co_await quorum_.wait_until_stable({.timestamp = revealed_timestamp_}, deadline)) break;
   }
   has_timed_out_ = false;
 }

@@ -14,6 +14,7 @@
 #include "transaction/participant/bulk/load_access.h"
 #include "transaction/undo_reason.h"
 #include "worker/request_admission.h"
+#include "worker/response_gate.h"
 
 namespace tessera {
 namespace {
@@ -24,38 +25,6 @@ constexpr size_t kMaxCommittingBatchSize = kMaxRpcPayloadSize / 2;
 // A read of more shards starts from the background queue, so that a burst of them is interleaved
 // with other requests.
 constexpr size_t kMaxDirectShardCount = 16;
-
-// Precedes a response that depends on the rows of the request's shards.
-Task<> wait_until_answerable(RequestContext& context) {
-  // A failed request does not block a cutover, which can release the lease during the delay.
-  co_await context.confirm_leases();
-  const bool has_program = context.request.has_run_program();
-  const Timestamp max_timestamp =
-      has_program && !context.request.has_locking() ? context.get_snapshot() : kMaxTimestamp;
-  const ShardEnvironment& environment = context.environment;
-  Timestamp revealed_timestamp = 0;
-  TimePoint inherited_end_time = TimePoint::min();
-  if (context.has_deferred_targets()) {
-    revealed_timestamp =
-        context.have_shards_changed() ? kMaxTimestamp : environment.max_shard_timestamp;
-    inherited_end_time = environment.inherited_delay_end_time;
-  }
-  for (const RequestTarget& target : context.get_targets()) {
-    revealed_timestamp = std::max(revealed_timestamp, target.primary->get_max_timestamp());
-    inherited_end_time =
-        std::max(inherited_end_time, target.primary->get_inherited_delay_end_time());
-  }
-  revealed_timestamp = std::min(revealed_timestamp, max_timestamp);
-  Duration delay{};
-  if (has_program) {
-    delay = std::max(get_remaining_time(environment.loop, inherited_end_time),
-                     environment.acknowledgement_delay.get_remaining_delay(
-                         environment.loop.get_time(), revealed_timestamp));
-  }
-  // The grant of an advisory lock reveals the commit of its previous holder too.
-  delay = std::max(delay, context.environment.clock.get_commit_wait(revealed_timestamp));
-  if (delay > Duration::zero()) co_await context.environment.loop.sleep_for(delay);
-}
 
 }  // namespace
 
@@ -120,89 +89,63 @@ Task<> ExecutionService::serve_request(proto::ExecuteRequest request, RpcCaller 
     if (request.run_program().is_sequential()) sequential_request_ended_.notify_all();
   };
 
+  RequestContext& context = execution.get_context();
+  const RequestTarget& first_target = context.get_targets().front();
+  ResponseGate gate(execution);
   proto::ExecuteResponse response;
   std::unique_ptr<SqlError> failure;
+  bool commits = false;
   try {
     co_await stream_batches(request, stream, response);
+    context.forbid_interruption();
+    commits = request.run_program().commits() && stream.caller.request_id == caller.request_id &&
+              response.batch().size() <= kMaxCommittingBatchSize;
+    if (!commits || !first_target.transaction->writes.has_changes())
+      co_await gate.prepare_batch(response);
   } catch (SqlError& error) {
     failure = std::make_unique<SqlError>(std::move(error));
   }
-  execution.get_context().forbid_interruption();
-  if (failure && request.has_watch_transaction() &&
-      shards_.is_migrating(request.shard_ids(0), request.transaction_id())) {
-    *failure = make_draining_error(request.shard_ids(0));
+  if (failure) {
+    context.forbid_interruption();
+    if (request.has_watch_transaction() &&
+        shards_.is_migrating(request.shard_ids(0), request.transaction_id()))
+      *failure = make_draining_error(request.shard_ids(0));
+    co_await gate.prepare_error(*failure);
   }
-  // An error can depend on any provisional value.
-  if (failure && execution.get_provisional_reader().has_provisional_reads()) {
-    try {
-      co_await execution.confirm_provisional_versions();
-    } catch (SqlError& error) {
-      *failure = std::move(error);
-    }
-  }
-  const bool is_redirected = failure && failure->sqlstate == SqlState::kShardDraining;
-  // 55P03 says nothing about the rows, and must not be delayed.
-  const bool depends_on_rows =
-      !is_redirected && !(failure && failure->sqlstate == SqlState::kLockNotAvailable);
-  const bool commits = !failure && request.run_program().commits() &&
-                       stream.caller.request_id == caller.request_id &&
-                       response.batch().size() <= kMaxCommittingBatchSize;
-  // A deposed primary cannot log the commit, which precedes the response.
-  const bool is_confirmed_by_log =
-      commits && execution.get_context().has_written() &&
-      execution.get_context().get_targets().front().transaction->writes.has_changes();
-  // While the request counts as running, no cutover can fail this wait.
-  if (request.has_locking() && depends_on_rows && !is_confirmed_by_log &&
-      !execution.get_context().request_confirmations()) {
-    try {
-      co_await execution.get_context().confirm_leases();
-    } catch (SqlError& error) {
-      failure = std::make_unique<SqlError>(std::move(error));
-    }
-  }
-  const bool has_partial_effect =
-      failure && stream.has_started_program &&
-      (!keeps_unwritten_transaction(*failure) || execution.get_context().has_written());
-  if (request.has_locking()) {
-    for (const RequestTarget& target : execution.get_context().get_targets()) {
-      const ShardTransactionPointer& transaction = target.transaction;
-      --transaction->requests.running_count;
-      if (transaction->undo_log) transaction->progress.notify_all();
-      // The coordinator does not count a redirected request.
-      if (is_redirected && --transaction->requests.accepted_count > 0) continue;
-      // A statement that failed halfway must never commit. After a savepoint, the coordinator
-      // rolls it back or aborts.
-      if (is_redirected || (has_partial_effect && request.locking().savepoint_id() == 0)) {
-        if (!is_redirected) transaction->requests.failure = std::make_unique<SqlError>(*failure);
-        target.primary->abort_transaction(*transaction);
-      }
-    }
-  }
+  if (request.has_locking()) end_locking_request(stream, failure.get());
 
   try {
     if (stream.caller.request_id == 0) co_await wait_for_caller(stream);
-    // The log of a commit confirms the primary. Every other response needs the lease, errors too.
-    if (!failure && commits) {
-      ShardParticipant& primary = *execution.get_context().get_targets().front().primary;
-      co_await primary.commit_transaction(
+    if (failure) co_return rpc_node_.send_error(stream.caller, *failure);
+    if (commits) {
+      const Timestamp commit_timestamp = co_await first_target.primary->commit_transaction(
           request.transaction_id(), request.run_program().must_log_commit(), request.lock_tokens());
       response.set_is_committed(true);
-      response.set_has_change_consumers(shards_.get_environment().change_retention.has_consumers());
-      HybridClock& clock = shards_.get_environment().clock;
-      const Duration commit_wait = clock.get_commit_wait(primary.get_max_timestamp());
-      response.set_acknowledgement_delay_nanoseconds(
-          std::max(primary.get_response_delay(), commit_wait).count());
-      response.set_timestamp(clock.generate_timestamp());
-      rpc_node_.send_response(stream.caller, response);
-    } else if (failure) {
-      if (depends_on_rows) co_await wait_until_answerable(execution.get_context());
-      failure->read_timestamp = shards_.get_environment().clock.generate_timestamp();
-      rpc_node_.send_error(stream.caller, *failure);
-    } else {
-      co_await send_batch(stream, response);
+      response.set_revealed_timestamp(std::max(response.revealed_timestamp(), commit_timestamp));
     }
+    send_batch(stream, response);
   } catch (const SqlError& error) {
     if (stream.caller.request_id != 0) rpc_node_.send_error(stream.caller, error);
+  }
+}
+
+void ExecutionService::end_locking_request(const Stream& stream, const SqlError* failure) {
+  RequestContext& context = stream.execution.get_context();
+  const bool is_redirected = failure != nullptr && failure->sqlstate == SqlState::kShardDraining;
+  const bool has_partial_effect = failure != nullptr && stream.has_started_program &&
+                                  (!keeps_unwritten_transaction(*failure) || context.has_written());
+  for (const RequestTarget& target : context.get_targets()) {
+    const ShardTransactionPointer& transaction = target.transaction;
+    --transaction->requests.running_count;
+    if (transaction->undo_log) transaction->progress.notify_all();
+    // The coordinator does not count a redirected request.
+    if (is_redirected && --transaction->requests.accepted_count > 0) continue;
+    // A statement that failed halfway must never commit. After a savepoint, the coordinator rolls it
+    // back or aborts.
+    if (is_redirected || (has_partial_effect && context.request.locking().savepoint_id() == 0)) {
+      if (!is_redirected) transaction->requests.failure = std::make_unique<SqlError>(*failure);
+      target.primary->abort_transaction(*transaction);
+    }
   }
 }
 
@@ -283,8 +226,8 @@ Task<> ExecutionService::stream_batches(const proto::ExecuteRequest& request, St
     spill_writer.leave_gates();
     co_await wait_for_caller(stream);
     response.set_has_more(true);
-    response.set_snapshot(context.get_snapshot());
-    co_await send_batch(stream, response);
+    co_await ResponseGate(execution).prepare_batch(response);
+    send_batch(stream, response);
     co_await spill_writer.enter_gates();
     response.Clear();
   }
@@ -324,20 +267,8 @@ Task<> ExecutionService::wait_for_caller(Stream& stream) {
   }
 }
 
-Task<> ExecutionService::send_batch(Stream& stream, proto::ExecuteResponse& response) {
-  if (stream.execution.get_provisional_reader().has_provisional_reads())
-    co_await stream.execution.get_provisional_reader().prepare_response(response);
-  RequestContext& context = stream.execution.get_context();
-  co_await wait_until_answerable(context);
-  // DDL continues only once every shard has its revocation, so one shard is enough.
-  context.get_targets().front().primary->check_lock_tokens(context.request.lock_tokens());
-  response.set_requests_receipts(stream.execution.get_provisional_reader().requests_receipts());
-  response.set_accepts_receipts(stream.execution.get_provisional_reader().accepts_receipts());
-  response.set_holds_hot_lock(stream.execution.get_locker().has_hot_lock());
-  response.set_is_speculative(stream.execution.get_increment_writer().has_speculated());
-  stream.execution.get_validator().report_reads(response);
-  response.set_timestamp(shards_.get_environment().clock.generate_timestamp());
-  if (response.holds_hot_lock() || context.request.locking().holds_hot_lock())
+void ExecutionService::send_batch(Stream& stream, const proto::ExecuteResponse& response) {
+  if (response.holds_hot_lock() || stream.execution.get_context().request.locking().holds_hot_lock())
     rpc_node_.get_loop().expedite_next_message();
   rpc_node_.send_response(std::exchange(stream.caller, {}), response);
 }

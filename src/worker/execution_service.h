@@ -39,7 +39,9 @@ class ExecutionService {
                         proto::ExecuteResponse& response);
   Task<> wait_for_earlier_requests(const proto::ExecuteRequest& request, Stream& stream);
   static Task<> wait_for_caller(Stream& stream);
-  Task<> send_batch(Stream& stream, proto::ExecuteResponse& response);
+  // Ends the request's part in its transaction, which a `failure` can abort. That can be null.
+  static void end_locking_request(const Stream& stream, const SqlError* failure);
+  void send_batch(Stream& stream, const proto::ExecuteResponse& response);
   void handle_fetch(const proto::FetchRequest& request, RpcCaller caller);
 
   RpcNode& rpc_node_;

@@ -22,63 +22,13 @@ namespace {
 constexpr Duration kInDoubtPollInterval = 100ms;
 constexpr Duration kLoadUpdateInterval = 1s;
 
-// Proves that the primaries in `table` of a SnapshotRequest's shards have no successors.
-class SnapshotConfirmation {
- public:
-  // Starts a confirmation round. Requires that `table` is current.
-  SnapshotConfirmation(PrimaryTable& table, const proto::SnapshotRequest& request)
-      : table_(table), request_(request) {
-    // A request with a timestamp only announces a snapshot, which the ceilings protect.
-    if (request.min_timestamp() != 0) return;
-    // An unrelated shard must not delay a request for fewer shards.
-    covers_table_ = static_cast<size_t>(request.shard_ids_size()) >= table.get_entry_count();
-    for (const ShardId shard_id : request.shard_ids()) {
-      const PrimaryTable::Entry* entry = table.find_entry(shard_id);
-      if (entry == nullptr) continue;
-      if (round_ == 0) round_ = entry->primary->start_confirmation_round();
-      if (covers_table_) {
-        is_confirmed_ = table.try_confirm_round(round_);
-        return;
-      }
-      is_confirmed_ &= entry->primary->try_confirm_round(round_);
-    }
-  }
-
-  Task<> wait_for_leases() {
-    const Timestamp timestamp = request_.min_timestamp();
-    if (!is_confirmed_ && covers_table_ && table_.is_current()) {
-      const std::vector<ShardParticipant*> representatives = table_.get_quorum_representatives();
-      for (ShardParticipant* primary : representatives)
-        co_await primary->wait_for_lease(timestamp, round_);
-      // The primaries and their quorums can have changed during the wait.
-      is_confirmed_ = table_.try_confirm_round(round_);
-    }
-    if (is_confirmed_ && table_.has_leases(timestamp)) co_return;
-    static auto& counter = get_counter("snapshot_shard_checks_total",
-                                       "Shards whose leases a snapshot round has checked singly.");
-    counter.Increment(request_.shard_ids_size());
-    for (const ShardId shard_id : request_.shard_ids()) {
-      if (const PrimaryTable::Entry* entry = table_.find_entry(shard_id))
-        co_await entry->primary->wait_for_lease(timestamp, round_);
-    }
-  }
-
- private:
-  PrimaryTable& table_;
-  const proto::SnapshotRequest& request_;
-  ConfirmationRound round_ = 0;
-  // Whether the request has as many shards as `table_`, and so all of them unless some have moved.
-  bool covers_table_ = false;
-  bool is_confirmed_ = true;
-};
-
 }  // namespace
 
 ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_view,
                                        MvccStore& store, HybridClock& clock,
                                        ProgramRunner& program_runner, Duration decision_retention)
     : rpc_node_(rpc_node),
-      shards_(rpc_node.get_loop(), store, clock),
+      shards_(rpc_node.get_loop(), store, clock, cluster_view.get_quorum()),
       executions_(rpc_node, shards_, program_runner),
       receipts_(rpc_node, cluster_view, shards_),
       recovery_(rpc_node, cluster_view, shards_),
@@ -160,8 +110,7 @@ Task<proto::IdAssignmentResponse> ParticipantService::report_id_assignment(
   const auto primary = get_primary(request.shard_id());
   const ShardState& state = primary->get_state();
   // Only the absence of a range can be outdated.
-  if (!state.is_id_reserved(request.unique_id()))
-    co_await primary->wait_for_lease(0, primary->start_confirmation_round());
+  if (!state.is_id_reserved(request.unique_id())) co_await primary->confirm_primary();
   const TransactionId id = make_transaction_id(request.unique_id(), request.shard_id());
   proto::IdAssignmentResponse response;
   response.set_is_reserved(state.is_id_reserved(request.unique_id()));
@@ -224,12 +173,10 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
                                              request.relation_ids().end());
   if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
   const TimePoint start_time = environment.loop.get_time();
-  environment.delay_acknowledgements(Duration(request.acknowledgement_delay_nanoseconds()));
   const std::shared_ptr<PrimaryTable> table = shards_.get_primary_table();
   std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
   proto::SnapshotResponse response;
   response.set_start_time_nanoseconds(start_time.time_since_epoch().count());
-  SnapshotConfirmation confirmation(*table, request);
   for (const ShardId shard_id : request.shard_ids()) {
     const PrimaryTable::Entry* entry = table->find_entry(shard_id);
     if (entry == nullptr) {
@@ -266,7 +213,10 @@ Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotR
     }
   }
   response.set_timestamp(environment.generate_snapshot());
-  co_await confirmation.wait_for_leases();
+  for (const ShardId shard_id : request.shard_ids()) {
+    if (const PrimaryTable::Entry* entry = table->find_entry(shard_id))
+      co_await entry->primary->wait_for_lease(request.min_timestamp());
+  }
   // The coordinator counts any later wait as transit time.
   response.set_end_time_nanoseconds(environment.loop.get_time().time_since_epoch().count());
   co_return response;
@@ -303,9 +253,6 @@ Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRe
   if (!request.receipt_shard_ids().empty())
     rpc_node_.get_loop().spawn_task(receipts_.send_receipt(request));
   co_await votes.wait_for_tasks();
-  shards_.get_environment().report_acknowledgement_delay(response,
-                                                         response.max_prepare_timestamp());
-  response.set_has_change_consumers(shards_.get_environment().change_retention.has_consumers());
   co_return response;
 }
 
@@ -331,12 +278,9 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
   shards_.get_environment().clock.observe_timestamp(request.min_timestamp());
   if (shards_.is_migrating(get_home_shard(id), id)) throw make_draining_error(get_home_shard(id));
   const auto primary = get_primary(get_home_shard(id));
-  primary->inherit_delay(Duration(request.acknowledgement_delay_nanoseconds()));
   proto::CommitResponse response;
   response.set_commit_timestamp(
       co_await primary->commit_transaction(id, request.must_log_commit(), request.lock_tokens()));
-  shards_.get_environment().report_acknowledgement_delay(response, response.commit_timestamp());
-  response.set_has_change_consumers(shards_.get_environment().change_retention.has_consumers());
   co_return response;
 }
 
@@ -363,7 +307,6 @@ Task<> ParticipantService::finish_shards(proto::FinishRequest request, RpcCaller
     // A coordinator also sends an abort after a statement whose commit has an unknown outcome. Its
     // chunks can be prepared on the home shard and decided there, so only recovery may end them.
     if (transaction->commit.is_restored() && shard_id == get_home_shard(transaction->id)) continue;
-    primary->inherit_delay(Duration(request.acknowledgement_delay_nanoseconds()));
     primary->finish_transaction(*transaction,
                                 request.has_commit_timestamp()
                                     ? TransactionOutcome::make_commit(request.commit_timestamp())

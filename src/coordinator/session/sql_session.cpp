@@ -18,6 +18,7 @@
 #include "coordinator/session/client_row_sink.h"
 #include "coordinator/session/literals/literal_statement.h"
 #include "coordinator/session/pipelines/statement_group.h"
+#include "coordinator/session/stability_gate.h"
 #include "coordinator/state/membership_lease.h"
 #include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
@@ -182,6 +183,7 @@ class SqlSession final : public Session {
       context_.settings.end_transaction(/*is_committed=*/true);
     }
     replication_ = co_await ReplicationSession::open_session(context_, block_);
+    co_await gate_.wait_until_open();
   }
   Task<> execute_query(std::string_view text) override;
   Task<> parse_statement(std::string_view name, std::string_view text,
@@ -326,6 +328,8 @@ class SqlSession final : public Session {
   PortalTable portals_;
   TransactionBlock block_;
   UtilityRunner utilities_;
+  StabilityGate gate_{context_.client,
+                      context_.transaction.get_distributed_transaction().get_order(), block_};
   // Null unless this is a replication connection.
   std::unique_ptr<ReplicationSession> replication_;
   // The portals with needs_bind_snapshot that have no snapshot yet. They get one before the next

@@ -48,22 +48,7 @@ bool PeerLink::can_send_appends() const {
          in_flight_partial_count_ < kMaxInFlightPartialRequests;
 }
 
-WaitQueue& PeerLink::request_confirmation(ConfirmationRound round) {
-  requested_round_ = std::max(requested_round_, round);
-  if (can_send_confirmation()) context_.request_flush();
-  return round_confirmed_;
-}
-
-bool PeerLink::can_send_confirmation() const {
-  return requested_round_ > confirmed_round_ && is_reachable_ && !is_confirmation_in_flight_;
-}
-
 void PeerLink::send_requests() {
-  // The response to an append would wait for the follower's disk.
-  if (can_send_confirmation()) {
-    is_confirmation_in_flight_ = true;
-    send_request({.is_confirmation = true});
-  }
   const Timestamp ceiling = context_.ceiling.get_requested_ceiling();
   while (is_reachable_) {
     const bool needs_ceiling = remaining_used_ticks_ > 0 && sent_ceiling_ < ceiling;
@@ -144,15 +129,12 @@ void PeerLink::send_heartbeat() {
 
 void PeerLink::send_request(SentRequest sent) {
   sent.send_time = context_.event_loop.get_time();
-  sent.confirmation_round = context_.confirmation_round;
   in_flight_byte_count_ += sent.entry_byte_count;
   if (sent.is_partial()) ++in_flight_partial_count_;
   request_.set_timestamp_ceiling(sent.ceiling);
-  if (!sent.is_confirmation) {
-    sent.lease_duration = std::chrono::floor<std::chrono::milliseconds>(
-        is_busy_ && !sent.is_heartbeat ? kBusyLinkLeaseDuration : lease_duration_);
-    sent.lease_ceiling = context_.ceiling.compute_lease_ceiling(sent.send_time, lease_duration_);
-  }
+  sent.lease_duration = std::chrono::floor<std::chrono::milliseconds>(
+      is_busy_ && !sent.is_heartbeat ? kBusyLinkLeaseDuration : lease_duration_);
+  sent.lease_ceiling = context_.ceiling.compute_lease_ceiling(sent.send_time, lease_duration_);
   request_.set_lease_milliseconds(sent.lease_duration / 1ms);
   request_.set_lease_ceiling(sent.lease_ceiling);
   rpc_peer_.start_call<proto::ReplicationResponse>(
@@ -161,13 +143,12 @@ void PeerLink::send_request(SentRequest sent) {
         in_flight_byte_count_ -= sent.entry_byte_count;
         if (sent.is_partial()) --in_flight_partial_count_;
         if (sent.is_heartbeat) is_heartbeat_in_flight_ = false;
-        if (sent.is_confirmation) is_confirmation_in_flight_ = false;
         is_reachable_ = result.status == RpcStatus::kOk &&
                         result.response.votes_size() == std::ssize(sent.fences) &&
                         result.response.removals_size() == std::ssize(sent.removal_queries);
         if (!is_reachable_) return handle_failure(sent);
         handle_response(sent, result.response);
-        if (can_send_appends() || can_send_confirmation() || !fence_queue_.empty() ||
+        if (can_send_appends() || !fence_queue_.empty() ||
             sent_ceiling_ < context_.ceiling.get_requested_ceiling()) {
           context_.request_flush();
         }
@@ -192,11 +173,7 @@ void PeerLink::handle_response(const SentRequest& sent, proto::ReplicationRespon
   contact_time_ = std::max(contact_time_, sent.send_time);
   context_.lost_id_block = std::max(context_.lost_id_block, response.lost_id_block());
   const Duration response_time = context_.event_loop.get_time() - sent.send_time;
-  if (response_time <= kFastResponseTime && !sent.is_confirmation) ++fast_response_count_;
-  if (sent.confirmation_round > confirmed_round_) {
-    confirmed_round_ = sent.confirmation_round;
-    round_confirmed_.notify_all();
-  }
+  if (response_time <= kFastResponseTime) ++fast_response_count_;
   if (sent.is_heartbeat) {
     lease_duration_ =
         std::clamp(kReplicationTickInterval + kLeaseDurationPerResponseTime * response_time,

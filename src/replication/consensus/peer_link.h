@@ -29,8 +29,6 @@ struct PeerLinkContext {
   Callback request_flush;
   // Returns null if the loop has no replica of the shard.
   std::function<ShardReplica*(ShardId)> find_replica;
-  // The latest round. The response to any request confirms the rounds that preceded the request.
-  ConfirmationRound confirmation_round = 0;
   // The highest ReplicationResponse.lost_id_block.
   uint64_t lost_id_block = 0;
 };
@@ -60,15 +58,11 @@ class PeerLink {
   void mark_used() { remaining_used_ticks_ = 2; }
   // Sends a heartbeat unless one is outstanding or the peer is unreachable.
   void renew_lease();
-  // Sends an empty request, which all rounds up to then share. At most one is in flight. Returns
-  // the queue that is notified when get_confirmed_round rises.
-  WaitQueue& request_confirmation(ConfirmationRound round);
 
   void send_requests();
   void handle_tick(TimePoint now);
 
   [[nodiscard]] TimePoint get_lease_expiry() const { return lease_expiry_; }
-  [[nodiscard]] ConfirmationRound get_confirmed_round() const { return confirmed_round_; }
   // Returns when the latest request that has succeeded was sent.
   [[nodiscard]] TimePoint get_contact_time() const { return contact_time_; }
   // False once the peer has been silent for kMajorityLossTimeout while neither side was busy.
@@ -117,10 +111,7 @@ class PeerLink {
     Timestamp ceiling = 0;
     Timestamp lease_ceiling = 0;
     size_t entry_byte_count = 0;
-    ConfirmationRound confirmation_round = 0;
     bool is_heartbeat = false;
-    // It is only for request_confirmation, and renews no lease.
-    bool is_confirmation = false;
     std::vector<SentAppend> appends;
     std::vector<Fence> fences;
     std::vector<RemovalQuery> removal_queries;
@@ -129,7 +120,6 @@ class PeerLink {
   [[nodiscard]] bool can_send_appends() const;
   void discount_busy_time(TimePoint now);
   void add_appends(SentRequest& sent);
-  [[nodiscard]] bool can_send_confirmation() const;
   void send_heartbeat();
   void send_request(SentRequest sent);
   void handle_response(const SentRequest& sent, proto::ReplicationResponse& response);
@@ -155,10 +145,6 @@ class PeerLink {
   bool is_disk_full_ = false;
   bool is_spill_space_exhausted_ = false;
   bool is_heartbeat_in_flight_ = false;
-  bool is_confirmation_in_flight_ = false;
-  ConfirmationRound requested_round_ = 0;
-  ConfirmationRound confirmed_round_ = 0;
-  WaitQueue round_confirmed_;
   int remaining_used_ticks_ = 0;
   TimePoint heartbeat_time_ = TimePoint::min();
 

@@ -22,7 +22,6 @@ class PeerLinkSet {
   // See SentAppend.
   uint64_t allocate_stream_id() { return ++last_stream_id_; }
 
-  ConfirmationRound start_confirmation_round() { return ++context_.confirmation_round; }
   [[nodiscard]] uint64_t get_lost_id_block() const { return context_.lost_id_block; }
 
   void send_requests() {

@@ -31,8 +31,6 @@ struct ReplicaContext {
   // See ReplicationOptions.
   RestartProof* restart_proof;
   SharedLease shared_lease{};
-  // See Replica::get_quorum_generation.
-  uint64_t quorum_generation = 0;
 };
 
 }  // namespace tessera

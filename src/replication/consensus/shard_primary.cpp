@@ -82,7 +82,6 @@ void ShardPrimary::handle_map_change() {
 
 void ShardPrimary::update_followers() {
   context_.shared_lease.invalidate_bound();
-  ++context_.quorum_generation;
   const Membership& membership = log_.get_latest_membership();
   const MemberList members = membership.members;
   const std::vector<NodeId> old_members = membership.list_old_members();
@@ -227,15 +226,11 @@ void ShardPrimary::rewind_follower(Follower& follower, LogIndex next_index, Foll
   enqueue_follower(follower);
 }
 
-void ShardPrimary::attach_follower(Follower& follower) {
-  if (!std::exchange(follower.is_attached, true)) ++context_.quorum_generation;
-}
-
 void ShardPrimary::handle_acknowledgement(const SentAppend& append, bool is_backlogged) {
   Follower* follower = find_follower(append);
   if (follower == nullptr) return;
   follower->is_backlogged = is_backlogged;
-  attach_follower(*follower);
+  follower->is_attached = true;
   follower->copy_start_time.reset();
   if (append.last_index > follower->match_index) follower->stall_start_time.reset();
   follower->match_index = std::max(follower->match_index, append.last_index);
@@ -290,7 +285,7 @@ void ShardPrimary::handle_rejection(const SentAppend& append,
   if (rejection.is_epoch_unverified()) {
     return rewind_follower(*follower, append.previous_index + 1, Follower::Mode::kAwaitingCopy);
   }
-  attach_follower(*follower);
+  follower->is_attached = true;
   if (rejection.is_copying() && !follower->copy_start_time)
     follower->copy_start_time = context_.event_loop.get_time();
   const CatchUpTracker& tracker = replica_.get_catch_up_tracker();
@@ -422,42 +417,11 @@ bool ShardPrimary::has_lease(Timestamp timestamp) {
   return true;
 }
 
-// A follower that has voted for a successor revokes the shard in every later response, which
-// deposes this primary before that response counts here.
-WaitQueue* ShardPrimary::request_confirmation(ConfirmationRound round, bool asks_all) {
-  absl::InlinedVector<PeerLink*, 4> pending_links;
-  const auto is_quorum_complete = [&] {
-    return has_quorum(is_local_voter_, [&](const Follower& follower) {
-      return follower.can_confirm() && !std::ranges::count(pending_links, follower.link);
-    });
-  };
-  for (const Follower& follower : followers_) {
-    if (follower.can_confirm() && follower.link->get_confirmed_round() < round)
-      pending_links.push_back(follower.link);
-  }
-  if (is_quorum_complete()) return nullptr;
-  // The link with the latest answer comes first, so reads share its requests and avoid a slow peer.
-  WaitQueue* first_queue = nullptr;
-  while (!pending_links.empty() && (asks_all || !is_quorum_complete())) {
-    auto* link = std::ranges::max_element(pending_links, {}, &PeerLink::get_confirmed_round);
-    WaitQueue& queue = (*link)->request_confirmation(round);
-    if (first_queue == nullptr) first_queue = &queue;
-    pending_links.erase(link);
-  }
-  return first_queue != nullptr ? first_queue : &missing_quorum_queue_;
-}
-
-// It has every input of request_confirmation that differs between primaries.
-QuorumKey ShardPrimary::make_quorum_key() const {
-  std::vector<std::pair<uintptr_t, MemberSets>> voters;
-  for (const Follower& follower : followers_) {
-    if (follower.can_confirm())
-      voters.emplace_back(reinterpret_cast<uintptr_t>(follower.link), follower.member_sets);
-  }
-  std::ranges::sort(voters);
-  QuorumKey key{majority_sizes_[0], majority_sizes_[1], is_local_voter_ ? local_member_sets_ : 0U};
-  for (const auto& [link, member_sets] : voters) key.insert(key.end(), {link, member_sets});
-  return key;
+Timestamp ShardPrimary::get_ceiling() const {
+  return compute_quorum_value(
+      context_.log_writer.get_durable_ceiling(), [](const Follower& follower) {
+        return follower.is_attached ? follower.link->get_granted_ceiling() : 0;
+      });
 }
 
 void ShardPrimary::handle_late_vote(const proto::ShardVote& vote) {

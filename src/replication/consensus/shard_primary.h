@@ -56,9 +56,7 @@ class ShardPrimary final : public SharedLease::Member {
   void handle_failure(const SentAppend& append);
 
   bool has_lease(Timestamp timestamp);
-  // See Replica::request_confirmation.
-  WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all);
-  [[nodiscard]] QuorumKey make_quorum_key() const;
+  [[nodiscard]] Timestamp get_ceiling() const;
   [[nodiscard]] bool has_recent_quorum() const;
   bool limit_to_lease(TimePoint time, Timestamp timestamp, LeaseBound& bound) const override;
   // See Replica::has_disk_space.
@@ -129,7 +127,6 @@ class ShardPrimary final : public SharedLease::Member {
       kAwaitingPacer,
     } mode = Mode::kStreaming;
 
-    [[nodiscard]] bool can_confirm() const { return is_voter && is_attached; }
     [[nodiscard]] bool is_waiting() const {
       return mode == Mode::kAwaitingCopy || mode == Mode::kAwaitingPacer;
     }
@@ -147,7 +144,6 @@ class ShardPrimary final : public SharedLease::Member {
   [[nodiscard]] uint64_t compute_quorum_value(uint64_t local_value,
                                               const Function& get_value) const;
   Follower* find_follower(const SentAppend& append);
-  void attach_follower(Follower& follower);
   void enqueue_follower(Follower& follower);
   void rewind_follower(Follower& follower, LogIndex next_index, Follower::Mode mode);
   // For a follower whose probe has matched.
@@ -214,8 +210,6 @@ class ShardPrimary final : public SharedLease::Member {
   Timestamp served_timestamp_ = 0;
   // Commits use none of the members below, so those above share fewer cache lines.
   EarlierLeases earlier_leases_;
-  // The result of request_confirmation while too few followers are attached. Its waiters poll.
-  WaitQueue missing_quorum_queue_;
   // Exists only while serving with a transfer target.
   std::optional<ShardCutover> cutover_;
 };

@@ -96,21 +96,7 @@ bool ShardReplica::has_recent_quorum() const {
 
 uint64_t ShardReplica::get_peer_lost_id_block() const { return context_.links.get_lost_id_block(); }
 
-ConfirmationRound ShardReplica::start_confirmation_round() {
-  return context_.links.start_confirmation_round();
-}
-
-WaitQueue* ShardReplica::request_confirmation(ConfirmationRound round, bool asks_all) {
-  TESSERA_CHECK(is_serving(), "request_confirmation on shard {}, which is not serving", shard_id_);
-  return primary_->request_confirmation(round, asks_all);
-}
-
-QuorumKey ShardReplica::make_quorum_key() const {
-  TESSERA_CHECK(is_serving(), "make_quorum_key on shard {}, which is not serving", shard_id_);
-  return primary_->make_quorum_key();
-}
-
-uint64_t ShardReplica::get_quorum_generation() const { return context_.quorum_generation; }
+Timestamp ShardReplica::get_ceiling() const { return is_serving() ? primary_->get_ceiling() : 0; }
 
 void ShardReplica::append_local_entries(std::span<LogEntry> entries) {
   const LogIndex first_index = log_.get_last_index() + 1;

@@ -38,10 +38,7 @@ class ShardReplica final : public Replica {
   void defer_entry(std::string payload) override;
   bool has_lease(Timestamp timestamp) override;
   bool has_shared_lease(Timestamp timestamp) override;
-  ConfirmationRound start_confirmation_round() override;
-  WaitQueue* request_confirmation(ConfirmationRound round, bool asks_all) override;
-  [[nodiscard]] QuorumKey make_quorum_key() const override;
-  [[nodiscard]] uint64_t get_quorum_generation() const override;
+  [[nodiscard]] Timestamp get_ceiling() const override;
   [[nodiscard]] bool has_recent_quorum() const override;
   [[nodiscard]] uint64_t get_peer_lost_id_block() const override;
   bool has_disk_space(DiskWriteKind kind) override;

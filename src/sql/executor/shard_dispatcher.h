@@ -56,6 +56,8 @@ struct ShardRequest {
   bool accepts_any_version = false;
   // The program locks or writes rows.
   bool takes_locks = false;
+  // As in Fragment. Such a locking request can run beside its round of the timestamp quorum.
+  bool is_keyed = false;
   // This is the statement's only request, and the coordinator cannot fail while processing its
   // results. An autocommit statement on one shard then commits within the request.
   bool is_whole_statement = false;

@@ -96,6 +96,7 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
        .joined_relations = list_joined_versions(fragment),
        .accepts_any_version = record_fragment(fragment, context),
        .takes_locks = fragment.takes_locks,
+       .is_keyed = fragment.is_keyed,
        .is_whole_statement = is_whole_statement,
        .needs_undo_mark = !context.plan->subqueries.empty(),
        .has_ordered_rows = has_ordered_rows,

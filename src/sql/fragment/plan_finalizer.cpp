@@ -20,6 +20,24 @@ namespace tessera {
 
 namespace {
 
+// See Fragment::is_keyed.
+bool is_keyed_tree(const PlanNode& node) {
+  const auto* scan = std::get_if<ScanNode>(&node.operation);
+  if (scan == nullptr) {
+    return std::holds_alternative<InsertNode>(node.operation)
+               ? node.inputs.empty()
+               : node.inputs.size() == 1 && is_keyed_tree(*node.inputs[0]);
+  }
+  const auto has_one_value = [&](uint32_t column_index) {
+    return std::ranges::any_of(scan->restrictions, [&](const ColumnRestriction& restriction) {
+      return restriction.column_index == column_index && restriction.equal_values.size() == 1;
+    });
+  };
+  const auto& key_columns = scan->relation->primary_key;
+  return !scan->index && !scan->reads_input_keys && !key_columns.empty() &&
+         std::ranges::all_of(key_columns, has_one_value);
+}
+
 // Completes a StatementPlan from its definition.
 std::optional<Fragment> create_shard_probe(const ScanNode& scan) {
   if (!scan.filter || scan.filter->volatility == Volatility::kVolatile || scan.shard_lookup ||
@@ -267,6 +285,7 @@ class PlanFinalizer {
     fragment.writes_rows = std::holds_alternative<InsertNode>(root.operation) ||
                            std::holds_alternative<UpdateNode>(root.operation) ||
                            std::holds_alternative<DeleteNode>(root.operation);
+    fragment.is_keyed = fragment.joined_relations.empty() && is_keyed_tree(root);
     add_relation(relation);
     if (const IndexList* indexes = find_maintained_indexes(root.operation)) {
       for (const BoundIndex& index : *indexes) {

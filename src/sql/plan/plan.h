@@ -369,6 +369,8 @@ struct Fragment {
   std::vector<uint32_t> subquery_indexes;
   bool takes_locks = false;
   bool writes_rows = false;
+  // It reads no row other than the one with a given primary key.
+  bool is_keyed = false;
   // The indexes that it reads.
   std::vector<RelationId> index_ids;
   bool changes_global_indexes = false;

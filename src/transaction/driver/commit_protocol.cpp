@@ -55,8 +55,6 @@ Task<std::vector<ShardId>> request_vote(DriverSession& session, RpcPeer& peer,
   } else if (result.status != RpcStatus::kOk) {
     throw make_refusal_error(request.shard_ids(0), result.status, *result.error);
   }
-  session.observe_acknowledgement_delay(result.response);
-  session.observe_change_consumers(result);
   votes.max_timestamp = std::max(votes.max_timestamp, result.response.max_prepare_timestamp());
   const auto& shard_ids = result.response.migrating_shard_ids();
   co_return std::vector<ShardId>(shard_ids.begin(), shard_ids.end());
@@ -109,7 +107,6 @@ void send_commit(DriverSession& session, Timestamp commit_timestamp, bool includ
   auto requests = group_participants<proto::FinishRequest>(session.transaction, includes_home);
   for (auto& [peer, request] : requests.get_groups()) {
     request.set_commit_timestamp(commit_timestamp);
-    request.set_acknowledgement_delay_nanoseconds(session.get_acknowledgement_delay().count());
     peer->send_message(request);
   }
 }
@@ -127,11 +124,24 @@ bool can_commit_in_parallel(const TransactionRecord& transaction) {
          !transaction.has_changed_relation;
 }
 
-Task<> commit_in_parallel(DriverSession& session) {
+// Aborts the transaction and throws if `round` does not end.
+Task<Timestamp> wait_for_min_timestamp(DriverSession& session, RoundNumber round) {
+  try {
+    co_return session.compute_min_timestamp(co_await session.order.wait_for_bound(round));
+  } catch (const SqlError&) {
+    send_abort(session);
+    throw;
+  }
+}
+
+// The votes must follow the round, because recovery computes the commit timestamp from them alone.
+Task<> commit_in_parallel(DriverSession& session, RoundNumber round) {
   const TransactionRecord& transaction = session.transaction;
+  const Timestamp min_timestamp = co_await wait_for_min_timestamp(session, round);
+  session.prefetch_stability();
   auto requests = group_participants<proto::PrepareRequest>(transaction, /*includes_home=*/true);
   for (auto& [peer, request] : requests.get_groups()) {
-    request.set_min_timestamp(session.latest_timestamp);
+    request.set_min_timestamp(min_timestamp);
     session.add_predecessor_ids(request);
     session.add_lock_tokens(request);
     for (const auto& [shard_id, participant] : transaction.participants) {
@@ -144,11 +154,11 @@ Task<> commit_in_parallel(DriverSession& session) {
   const Votes votes = co_await collect_votes(session, std::move(requests));
   Timestamp commit_timestamp = compute_commit_timestamp(votes.max_timestamp);
   if (votes.has_unknown_vote) commit_timestamp = co_await resolve_commit(session);
-  session.observe_timestamp(commit_timestamp);
+  session.reveal_timestamp(commit_timestamp);
   send_commit(session, commit_timestamp, /*includes_home=*/true);
 }
 
-Task<> commit_sequentially(DriverSession& session) {
+Task<> commit_sequentially(DriverSession& session, RoundNumber round) {
   const TransactionRecord& transaction = session.transaction;
   const ShardId home_shard = get_home_shard(transaction.id);
   Timestamp max_prepare_timestamp = 0;
@@ -159,9 +169,10 @@ Task<> commit_sequentially(DriverSession& session) {
 
   proto::CommitRequest request;
   request.set_transaction_id(transaction.id);
-  request.set_min_timestamp(std::max(session.latest_timestamp, max_prepare_timestamp));
+  request.set_min_timestamp(
+      std::max(co_await wait_for_min_timestamp(session, round), max_prepare_timestamp));
+  session.prefetch_stability();
   session.add_lock_tokens(request);
-  request.set_acknowledgement_delay_nanoseconds(session.get_acknowledgement_delay().count());
   request.set_must_log_commit(max_prepare_timestamp != 0 || transaction.is_id_disclosed);
   const auto call_home_shard = [&] {
     return transaction.participants.at(home_shard)
@@ -174,8 +185,6 @@ Task<> commit_sequentially(DriverSession& session) {
     result = co_await call_home_shard();
   }
 
-  session.observe_acknowledgement_delay(result.response);
-  session.observe_change_consumers(result);
   Timestamp commit_timestamp = result.response.commit_timestamp();
   if (is_outcome_unknown(result)) {
     commit_timestamp = co_await resolve_commit(session);
@@ -183,7 +192,7 @@ Task<> commit_sequentially(DriverSession& session) {
     send_abort(session);
     throw make_refusal_error(home_shard, result.status, *result.error);
   }
-  session.observe_timestamp(commit_timestamp);
+  session.reveal_timestamp(commit_timestamp);
   if (max_prepare_timestamp != 0) send_commit(session, commit_timestamp, /*includes_home=*/false);
 }
 
@@ -217,26 +226,39 @@ void send_abort(DriverSession& session) {
   }
 }
 
-Task<> run_commit_protocol(DriverSession& session) {
+Task<> run_commit_protocol(DriverSession& session, RoundNumber round) {
   TESSERA_CHECK(session.transaction.has_home_participant(),
                 "the home shard of transaction {} is not a participant", session.transaction.id);
-  return can_commit_in_parallel(session.transaction) ? commit_in_parallel(session)
-                                                     : commit_sequentially(session);
+  return can_commit_in_parallel(session.transaction) ? commit_in_parallel(session, round)
+                                                     : commit_sequentially(session, round);
 }
 
-Task<proto::TransactionStatus> fetch_transaction_status(DriverContext& context, TransactionId id,
-                                                        bool force_abort) {
+Task<> wait_until_stable(DriverSession& session, TransactionId committed_id) {
+  try {
+    co_await session.order.wait_until_stable(committed_id == 0 ? &session.cancellation : nullptr);
+  } catch (const SqlError& error) {
+    if (committed_id == 0) throw;
+    throw make_unknown_outcome_error(committed_id)
+        .with_detail(fmt::format("It cannot be acknowledged: {}.", error.message));
+  }
+}
+
+Task<proto::TransactionStatus> fetch_transaction_status(DriverSession& session, TransactionId id,
+                                                        bool force_abort, Timestamp bound) {
+  DriverContext& context = session.context;
   proto::ResolveRequest request;
   request.add_transaction_ids(id);
   request.set_force_abort(force_abort);
+  request.set_min_timestamp(bound);
   RetryPacer retry_pacer(context);
   do {
     const auto result = co_await context.cluster_view.get_primary_peer(get_home_shard(id))
                             .call_method<proto::ResolveResponse>(request);
     if (result.response.statuses_size() == 1 &&
         result.response.statuses(0).code() != proto::TransactionStatus::UNAVAILABLE) {
-      context.has_change_consumers = result.response.has_change_consumers();
-      co_return result.response.statuses(0);
+      const proto::TransactionStatus& status = result.response.statuses(0);
+      session.reveal_timestamp(std::max(status.revealed_timestamp(), status.commit_timestamp()));
+      co_return status;
     }
   } while (co_await retry_pacer.wait_for_shard(get_home_shard(id)));
   co_return proto::TransactionStatus();
@@ -245,8 +267,7 @@ Task<proto::TransactionStatus> fetch_transaction_status(DriverContext& context, 
 Task<Timestamp> resolve_commit(DriverSession& session) {
   const TransactionId id = session.transaction.id;
   const proto::TransactionStatus transaction_status =
-      co_await fetch_transaction_status(session.context, id, /*force_abort=*/true);
-  session.transaction.needs_announcement |= session.context.has_change_consumers;
+      co_await fetch_transaction_status(session, id, /*force_abort=*/true, /*bound=*/0);
   if (transaction_status.code() == proto::TransactionStatus::COMMITTED)
     co_return transaction_status.commit_timestamp();
   if (transaction_status.code() != proto::TransactionStatus::ABORTED) {

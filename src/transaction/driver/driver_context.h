@@ -39,8 +39,6 @@ struct DriverContext {
   ClusterView& cluster_view;
   UniqueIdAllocator& id_allocator;
   CommitAnnouncer announcer;
-  // As in the last response to a vote, commit or status lookup.
-  bool has_change_consumers = false;
   uint64_t last_execution_id = 0;
   // The snapshots in use, which hold back garbage collection.
   absl::btree_multiset<Timestamp> snapshots;

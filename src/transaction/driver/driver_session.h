@@ -12,7 +12,6 @@
 #include "transaction/driver/retry_policy.h"
 #include "transaction/read_set.h"
 #include "transaction/real_time_order.h"
-#include "transaction/snapshot_timing.h"
 
 namespace tessera {
 
@@ -74,8 +73,6 @@ struct TransactionRecord {
   bool has_changed_relation = false;
   // The last result of count_definition_change.
   uint32_t definition_count = 0;
-  // See PrepareResponse.has_change_consumers.
-  bool needs_announcement = false;
   // It has sent a program that can lock or write rows.
   bool has_locking_program = false;
   bool allows_parallel_commit = true;
@@ -86,8 +83,6 @@ struct TransactionRecord {
   // An ExecuteRequest has committed the transaction.
   bool is_committed = false;
   bool is_committing = false;
-  // The client must not learn of the commit earlier. See AcknowledgementDelay.
-  TimePoint min_acknowledgement_time = TimePoint::min();
   // The snapshot under REPEATABLE READ; 0 until the first statement has taken it.
   Timestamp snapshot = 0;
   // The entry in DriverContext::snapshots, or 0.
@@ -175,6 +170,15 @@ struct DriverSession {
   Task<QuorumValues> wait_for_bound(RoundNumber round) {
     return order.wait_for_bound(round, &cancellation);
   }
+  // Returns the `min_timestamp` of a request that follows the round with `bound`. That round can be
+  // old, and the stable timestamp is closer to the present.
+  [[nodiscard]] Timestamp compute_min_timestamp(const QuorumValues& bound) const {
+    return std::max({latest_timestamp, bound.timestamp,
+                     context.cluster_view.get_quorum().get_stable_values().timestamp});
+  }
+  // Accompanies a request that commits. The round normally makes the commit timestamp stable during
+  // the replication.
+  void prefetch_stability() const { context.cluster_view.get_quorum().request_round(); }
   // The session has learned of commits up to `timestamp`.
   void reveal_timestamp(Timestamp timestamp) {
     observe_timestamp(timestamp);
@@ -193,22 +197,6 @@ struct DriverSession {
   }
   [[nodiscard]] bool has_session_locks() const {
     return lock_group && lock_group->members.size() > 1 && lock_group->members.front() == this;
-  }
-  template <typename Response>
-  void observe_acknowledgement_delay(const Response& response) {
-    transaction.min_acknowledgement_time =
-        std::max(transaction.min_acknowledgement_time,
-                 context.loop.get_time() + Duration(response.acknowledgement_delay_nanoseconds()));
-  }
-  // `result` answers a request for a vote or a commit.
-  template <typename Response>
-  void observe_change_consumers(const RpcResult<Response>& result) {
-    if (result.status == RpcStatus::kOk)
-      context.has_change_consumers = result.response.has_change_consumers();
-    transaction.needs_announcement |= context.has_change_consumers;
-  }
-  [[nodiscard]] Duration get_acknowledgement_delay() const {
-    return get_remaining_time(context.loop, transaction.min_acknowledgement_time);
   }
   void observe_timestamp(Timestamp timestamp) {
     latest_timestamp = std::max(latest_timestamp, timestamp);

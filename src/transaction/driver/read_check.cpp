@@ -87,6 +87,13 @@ Task<> check_reads(DriverSession& session) {
   while (!co_await try_check_reads(session, pacer)) session.throw_if_canceled();
 }
 
+Task<> check_ceilings(DriverContext& context, RpcPeer& peer, proto::ExecuteRequest request) {
+  request.set_execution_id(++context.last_execution_id);
+  request.mutable_verify_advisory_locks();
+  check_result(request,
+               co_await peer.call_method<proto::ExecuteResponse>(request, kUnavailableTimeout));
+}
+
 Task<> check_participants(DriverSession& session) {
   while (!co_await try_check_participants(session))
     co_await session.context.loop.sleep_for(kMigrationPollInterval);

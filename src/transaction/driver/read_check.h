@@ -12,4 +12,8 @@ Task<> check_reads(DriverSession& session);
 // Throws 40001 unless the confirmed participants still have the session's transaction.
 Task<> check_participants(DriverSession& session);
 
+// Throws 40001 unless the primaries that `request` names can still raise their ceilings to its
+// `min_timestamp`. It has only those fields.
+Task<> check_ceilings(DriverContext& context, RpcPeer& peer, proto::ExecuteRequest request);
+
 }  // namespace tessera

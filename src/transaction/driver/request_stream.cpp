@@ -124,11 +124,12 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
       retry_pacer_(session.context) {
   session.streams.push_back(this);
   if (request_.takes_locks && !is_rollback_) choose_undo_mark();
+  request_round();
   needs_snapshot_ = session.statement.options.isolation_level != IsolationLevel::kReadCommitted &&
                     !request_.program.empty() &&
                     (snapshot_ == 0 || !session.transaction.missed_shard_ids.empty());
   // Otherwise read_batch sends the request, after the snapshot or the earlier requests.
-  const bool can_send = !needs_snapshot_ && !follows_refused_call() &&
+  const bool can_send = !needs_snapshot_ && !waits_for_bound_ && !follows_refused_call() &&
                         session.context.snapshot_validity.try_use_snapshot(
                             session.context.cluster_view.get_map(), snapshot_) &&
                         find_missed_shards(session.transaction, snapshot_command_id_) == nullptr;
@@ -155,6 +156,70 @@ void RequestStream::choose_undo_mark() {
   if (shard_count_ == 1 && !request_.is_concurrent) return;
   policy.record_unordered_request(command_id_);
   if (!request_.is_load) withholding_budget_ = kMaxWithheldByteCount;
+}
+
+// The commit confirms the other requests without a program, and a rollback reveals nothing.
+void RequestStream::request_round() {
+  const bool has_program = !request_.program.empty();
+  if (has_program ? !request_.takes_locks
+                  : request_.relation.relation_id == 0 && request_.waits_for_writers_of == 0 &&
+                        request_.operation != ShardOperation::kAcquireAdvisoryLock &&
+                        request_.operation != ShardOperation::kVerifyAdvisoryLocks) {
+    return;
+  }
+  // Its worker takes a snapshot, and the locks of a scan at an outdated one cannot be undone.
+  const bool takes_snapshot = has_program && !request_.is_keyed && snapshot_ == 0;
+  round_ = takes_snapshot ? session_.request_statement_round()
+                          : session_.order.request_arrival_round(session_.get_round_priority());
+  waits_for_bound_ =
+      (takes_snapshot || can_commit_on_shard(request_.shards.front().shard_id)) && !find_bound();
+}
+
+bool RequestStream::can_commit_on_shard(ShardId shard_id) const {
+  const TransactionRecord& transaction = session_.transaction;
+  return request_.takes_locks && request_.is_whole_statement && shard_count_ == 1 &&
+         session_.statement.options.is_last_statement && !transaction.is_serializable &&
+         !session_.has_session_locks() && shard_id == get_home_shard(transaction.id) &&
+         transaction.participants.size() == transaction.participants.count(shard_id);
+}
+
+std::optional<QuorumValues> RequestStream::find_bound() const {
+  const RoundNumber round = round_ != 0 ? round_ : session_.statement.round;
+  return round != 0 ? session_.order.find_bound(round) : std::nullopt;
+}
+
+bool RequestStream::is_confirmed(const proto::ExecuteResponse& response) const {
+  if (round_ == 0 || response.is_committed()) return true;
+  const std::optional<QuorumValues> bound = find_bound();
+  const bool is_keyed_read = request_.is_keyed && snapshot_ == 0 && response.snapshot() != 0 &&
+                             !response.has_written();
+  return bound && bound->timestamp <= (is_keyed_read ? response.snapshot() : response.ceiling());
+}
+
+Task<bool> RequestStream::confirm_response(const Call& call,
+                                           const proto::ExecuteResponse& response) {
+  co_await session_.wait_for_bound(round_);
+  if (is_confirmed(response)) co_return true;
+  // A later request that is in flight must not precede the repetition.
+  if (request_.is_keyed && snapshot_ == 0 && response.snapshot() != 0 && !response.has_written() &&
+      !response.has_more() && !call.has_received_batch &&
+      std::ranges::count_if(session_.streams, &RequestStream::is_locking_rows) ==
+          (calls_.empty() ? 0 : 1)) {
+    send_calls(call.list_inputs());
+    co_return false;
+  }
+  co_await confirm_primaries(call, response.ceiling());
+  co_return true;
+}
+
+Task<> RequestStream::confirm_primaries(const Call& call, Timestamp ceiling) {
+  const QuorumValues bound = co_await session_.wait_for_bound(round_);
+  if (bound.timestamp <= ceiling) co_return;
+  proto::ExecuteRequest request;
+  request.set_min_timestamp(bound.timestamp);
+  for (const CallShard& shard : call.shards)
+    add_request_shard(request, shard.id, shard.epoch, /*prior_request_count=*/0, "");
+  co_await check_ceilings(session_.context, call.peer, std::move(request));
 }
 
 uint64_t RequestStream::get_victim_rank() const {
@@ -277,10 +342,9 @@ void RequestStream::send_calls(std::vector<ShardInput> shards,
   // Locks that exist only on this coordinator require its membership lease.
   const bool has_valid_locks = session_.lock_tokens.empty() ||
                                session_.context.loop.get_time() < view.get_lease_expiry_time();
-  can_commit_ = has_valid_locks && request_.takes_locks && request_.is_whole_statement &&
-                shard_count_ == 1 && session_.statement.options.is_last_statement &&
-                !transaction.is_serializable && !session_.has_session_locks() &&
-                transaction.participants.size() == 1 && transaction.has_home_participant();
+  can_commit_ = has_valid_locks && !shards.empty() &&
+                can_commit_on_shard(shards.front().shard_id) && find_bound();
+  if (can_commit_) session_.prefetch_stability();
   if (position) groups.get_groups().front().second->position = std::move(position);
   for (auto& [peer, call] : groups.get_groups()) {
     send_call(call, holds_other_locks);
@@ -365,7 +429,11 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
     joined_relation.set_version(version);
   }
   request.set_snapshot(snapshot_);
-  request.set_min_timestamp(session_.latest_timestamp);
+  const std::optional<QuorumValues> bound = find_bound();
+  request.set_min_timestamp(
+      bound ? session_.compute_min_timestamp(*bound)
+            : std::max(session_.latest_timestamp,
+                       session_.context.cluster_view.get_quorum().compute_hint()));
   request.set_transaction_id(transaction.id);
   request.set_command_id(snapshot_command_id_ != 0 ? snapshot_command_id_ : command_id_);
   request.set_is_pipelined(follows_call_without_response());
@@ -525,6 +593,26 @@ RequestStream::CallPointer RequestStream::take_finished_call() {
 }
 
 Task<bool> RequestStream::read_batch(std::string& batch) {
+  return session_.order.has_connection() || is_rollback_ ? receive_batch(batch)
+                                                         : receive_stable_batch(batch);
+}
+
+Task<bool> RequestStream::receive_stable_batch(std::string& batch) {
+  std::exception_ptr error;
+  bool has_batch = false;
+  try {
+    has_batch = co_await receive_batch(batch);
+  } catch (const SqlError& failure) {
+    if (failure.sqlstate == SqlState::kTransactionResolutionUnknown) throw;
+    error = std::current_exception();
+  }
+  const TransactionRecord& transaction = session_.transaction;
+  co_await wait_until_stable(session_, transaction.is_committed ? transaction.id : 0);
+  if (error) std::rethrow_exception(error);
+  co_return has_batch;
+}
+
+Task<bool> RequestStream::receive_batch(std::string& batch) {
   if (transaction_number_ != session_.transaction_number) {
     throw SqlError(SqlState::kInvalidCursorState, "the statement's transaction has ended");
   }
@@ -534,6 +622,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
   }
   if (const auto* shard_ids = find_missed_shards(session_.transaction, snapshot_command_id_))
     reject_missed_shards(request_.shards, *shard_ids);
+  if (std::exchange(waits_for_bound_, false)) co_await session_.wait_for_bound(round_);
   if (!request_.shards.empty()) send_calls(std::exchange(request_.shards, {}));
   while (!calls_.empty() && (withheld_batches_.empty() || withholding_budget_ > 0)) {
     const TimePoint wait_start_time = session_.context.loop.get_time();
@@ -560,15 +649,12 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
     proto::ExecuteResponse& response = result.response;
     session_.observe_timestamp(response.timestamp());
     session_.transaction.is_committed |= response.is_committed();
-    if (response.is_committed()) {
-      session_.observe_acknowledgement_delay(response);
-      session_.observe_change_consumers(result);
-    }
     session_.transaction.needs_receipts |= response.requests_receipts();
     if (response.accepts_receipts()) {
       for (const CallShard& shard : call->shards) session_.transaction.add_receipt_shard(shard.id);
     }
     session_.transaction.holds_hot_lock |= response.holds_hot_lock();
+    session_.reveal_timestamp(response.revealed_timestamp());
     session_.expedite_if_hot();
     if (response.is_speculative()) {
       session_.transaction.speculative_shard_ids.push_back(call->shards[0].id);
@@ -578,6 +664,7 @@ Task<bool> RequestStream::read_batch(std::string& batch) {
       if (std::ranges::count(known_ids, id) == 0) known_ids.push_back(id);
     }
     if (!response.read_ranges().empty()) record_reads(*call, response);
+    if (!is_confirmed(response) && !co_await confirm_response(*call, response)) continue;
     advance_read(*call, response);
     if (response.has_more()) {
       call->has_received_batch = true;
@@ -690,7 +777,7 @@ bool RequestStream::record_lost_read(const Call& call) {
 Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlError& error) {
   const ShardId first_shard_id = call.shards[0].id;
   // A handler of the error can write what it reveals.
-  session_.observe_timestamp(error.read_timestamp);
+  session_.reveal_timestamp(error.read_timestamp);
   if (call.can_commit && !call.has_received_batch &&
       (status == RpcStatus::kOutcomeUnknown ||
        error.sqlstate == SqlState::kTransactionResolutionUnknown)) {
@@ -715,6 +802,9 @@ Task<> RequestStream::handle_failure(Call& call, RpcStatus status, const SqlErro
         (has_refused_relation || keeps_unwritten_transaction(error))) {
       session_.transaction.retry_policy.record_unmarked_failure();
     }
+    if (round_ != 0 && error.read_timestamp != 0 &&
+        error.sqlstate != SqlState::kSerializationFailure)
+      co_await confirm_primaries(call, error.read_timestamp);
     // Deferrable keys are checked below the transaction's isolation level.
     const bool is_duplicate = error.sqlstate == SqlState::kUniqueViolation;
     if (is_duplicate ? session_.transaction.is_serializable

@@ -73,6 +73,21 @@ class RequestStream final : public ShardStream {
   using CallPointer = std::shared_ptr<Call>;
 
   void choose_undo_mark();
+  // Sets `round_` and `waits_for_bound_`.
+  void request_round();
+  // Whether the request to `shard_id` can commit, if it has a fresh bound.
+  [[nodiscard]] bool can_commit_on_shard(ShardId shard_id) const;
+  [[nodiscard]] std::optional<QuorumValues> find_bound() const;
+  // Returns whether `response` follows `round_` without further messages.
+  [[nodiscard]] bool is_confirmed(const proto::ExecuteResponse& response) const;
+  // Waits for `round_`. Returns false after sending `call` again, because `response` has found no row
+  // at a snapshot below the bound.
+  Task<bool> confirm_response(const Call& call, const proto::ExecuteResponse& response);
+  // Throws 40001 unless the primaries of `call`, which have reported `ceiling`, reach the bound.
+  Task<> confirm_primaries(const Call& call, Timestamp ceiling);
+  Task<bool> receive_batch(std::string& batch);
+  // For a session whose connection does not withhold the results.
+  Task<bool> receive_stable_batch(std::string& batch);
   [[nodiscard]] uint64_t get_victim_rank() const;
   [[nodiscard]] Duration get_transaction_age(const proto::ExecuteRequest& request) const;
   // With `position`, all of `shards` have one primary.
@@ -142,6 +157,11 @@ class RequestStream final : public ShardStream {
   bool can_commit_ = false;
   // The transaction's snapshot must be taken or checked before the request is sent.
   bool needs_snapshot_ = false;
+  // For a request that takes or verifies locks, or is not at a snapshot for another reason: the round
+  // whose bound the primaries' ceilings must reach. Otherwise 0.
+  RoundNumber round_ = 0;
+  // The request must carry that bound.
+  bool waits_for_bound_ = false;
   absl::InlinedVector<CallPointer, 1> calls_;
   // Those whose primary was replaced while it had this read.
   std::vector<ShardId> failed_shard_ids_;

@@ -69,7 +69,6 @@ class DriverTransaction final : public DistributedTransaction {
     session_.transaction.allows_parallel_commit &= options.allows_parallel_commit;
     session_.transaction.is_serializable |=
         options.isolation_level == IsolationLevel::kSerializable;
-    session_.observe_timestamp(session_.context.announcer.get_floor());
     time_slice_.restart_slice();
     session_.context.loop.record_short_request();
   }
@@ -297,12 +296,12 @@ class DriverTransaction final : public DistributedTransaction {
   Task<> commit_transaction() override {
     const absl::Cleanup end_on_exit = [this] { end_transaction(); };
     TransactionRecord& transaction = session_.transaction;
-    if (transaction.id == 0) co_return;
     transaction.is_committing = true;
     // A late refusal must not remove a participant from now on.
     transaction.detached_calls.reset();
-    if (!transaction.is_committed) {
+    if (transaction.id != 0 && !transaction.is_committed) {
       reset_statement({.command_id = session_.last_command_id});
+      const RoundNumber round = session_.order.request_arrival_round(session_.get_round_priority());
       try {
         if (home_request_ || !session_.transaction.has_home_participant())
           co_await join_home_shard();
@@ -314,12 +313,9 @@ class DriverTransaction final : public DistributedTransaction {
         send_abort(session_);
         throw;
       }
-      co_await run_commit_protocol(session_);
+      co_await run_commit_protocol(session_, round);
     }
-    if (transaction.needs_announcement && transaction.has_locking_program)
-      co_await session_.context.announcer.announce_commit(session_.latest_timestamp);
-    if (const Duration delay = session_.get_acknowledgement_delay(); delay > Duration::zero())
-      co_await session_.context.loop.sleep_for(delay);
+    if (!session_.order.is_stable()) co_await wait_until_stable(session_, transaction.id);
   }
 
   void abort_transaction() override {
@@ -443,16 +439,15 @@ class DriverTransaction final : public DistributedTransaction {
         co_return TransactionStatus::kUnknown;
       throw SqlError(SqlState::kInvalidParameterValue, "transaction ID {} is in the future", id);
     }
+    RealTimeOrder& order = session_.order;
+    const QuorumValues bound = co_await order.wait_for_bound(order.request_round());
     const proto::TransactionStatus transaction_status =
-        co_await fetch_transaction_status(session_.context, id, force_abort);
+        co_await fetch_transaction_status(session_, id, force_abort, bound.timestamp);
+    co_await order.wait_until_stable();
     switch (transaction_status.code()) {
       case proto::TransactionStatus::IN_PROGRESS:
         co_return TransactionStatus::kInProgress;
       case proto::TransactionStatus::COMMITTED:
-        // The transaction's own coordinator can have failed before its announcement.
-        if (session_.context.has_change_consumers)
-          co_await session_.context.announcer.announce_commit(
-              transaction_status.commit_timestamp());
         co_return TransactionStatus::kCommitted;
       case proto::TransactionStatus::ABORTED:
         broadcast_abort_notice(session_.context, id);

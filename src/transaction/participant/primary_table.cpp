@@ -1,8 +1,6 @@
 #include "transaction/participant/primary_table.h"
 
 #include <algorithm>
-#include <set>
-#include <utility>
 
 namespace tessera {
 
@@ -17,26 +15,6 @@ PrimaryTable::PrimaryTable(const ShardEnvironment& environment, const Primaries&
     epochs_.push_back(entries_.back().epoch);
     has_spills_ |= entries_.back().has_spills;
   }
-}
-
-const std::vector<ShardParticipant*>& PrimaryTable::get_quorum_representatives() {
-  const uint64_t generation = entries_.front().primary->get_quorum_generation();
-  if (std::exchange(quorum_generation_, generation) == generation) return quorum_representatives_;
-  quorum_representatives_.clear();
-  std::set<QuorumKey> keys;
-  for (const Entry& entry : entries_) {
-    if (keys.insert(entry.primary->make_quorum_key()).second)
-      quorum_representatives_.push_back(entry.primary.get());
-  }
-  return quorum_representatives_;
-}
-
-bool PrimaryTable::try_confirm_round(ConfirmationRound round) {
-  if (!is_current()) return false;
-  bool is_confirmed = true;
-  for (ShardParticipant* primary : get_quorum_representatives())
-    is_confirmed &= primary->try_confirm_round(round);
-  return is_confirmed;
 }
 
 bool PrimaryTable::has_relation(RelationVersion relation, Timestamp snapshot) {

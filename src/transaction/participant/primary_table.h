@@ -44,11 +44,6 @@ class PrimaryTable {
            entries_.front().primary->has_shared_lease(timestamp);
   }
   [[nodiscard]] size_t get_entry_count() const { return entries_.size(); }
-  // Returns one primary for each QuorumKey among the entries. Requires is_current and an entry.
-  const std::vector<ShardParticipant*>& get_quorum_representatives();
-  // True only if ShardParticipant::try_confirm_round is true for every entry, whose quorums it asks
-  // otherwise. Requires an entry.
-  bool try_confirm_round(ConfirmationRound round);
   // True only if every entry accepts the relation's version, and had it at `snapshot`. Requires
   // is_current.
   bool has_relation(RelationVersion relation, Timestamp snapshot);
@@ -68,9 +63,6 @@ class PrimaryTable {
   bool has_spills_ = false;
   // In `entries_`, by ShardId.
   std::vector<uint32_t> indexes_;
-  std::vector<ShardParticipant*> quorum_representatives_;
-  // When `quorum_representatives_` were selected.
-  std::optional<uint64_t> quorum_generation_;
   // The results of find_common_relation.
   absl::flat_hash_map<RelationId, std::optional<ShardState::Relation>> relations_;
 };

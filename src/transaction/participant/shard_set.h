@@ -14,8 +14,8 @@ class ShardSet {
  public:
   using Primaries = PrimaryTable::Primaries;
 
-  ShardSet(EventLoop& loop, MvccStore& store, HybridClock& clock)
-      : environment_{.loop = loop, .store = store, .clock = clock} {}
+  ShardSet(EventLoop& loop, MvccStore& store, HybridClock& clock, QuorumClient& quorum)
+      : environment_{.loop = loop, .store = store, .clock = clock, .quorum = quorum} {}
 
   // The result must be destroyed before this object.
   std::unique_ptr<ShardStateMachine> create_state_machine(ShardId shard_id, Replica& replica);

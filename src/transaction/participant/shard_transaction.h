@@ -70,6 +70,10 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   [[nodiscard]] bool can_restart() const {
     return requests.accepted_count == 1 && requests.running_count == 1 && !has_state_to_prepare();
   }
+  // False if its only request has failed or was redirected, so no client knows of its locks.
+  [[nodiscard]] bool has_disclosed_locks() const {
+    return commit.get_chunk_count() > 0 || requests.accepted_count > (requests.failure ? 1U : 0U);
+  }
   // False if its locks can be released before its outcome is known.
   [[nodiscard]] bool has_state_to_prepare() const {
     return has_row_locks() || writes.has_changes() || locks.has_explicit_lock ||

@@ -31,9 +31,6 @@ RequestContext::RequestContext(ShardEnvironment& shard_environment,
       time_slice_(environment.loop,
                   request.is_long() ? TimeSlice::Mode::kLong : TimeSlice::Mode::kNormal) {
   environment.clock.observe_timestamp(std::max(request.min_timestamp(), snapshot_));
-  // A successor commits above the lease's ceiling, so a given snapshot is never outdated.
-  if (snapshot_ == 0 || request.has_locking() || !request.has_run_program())
-    confirmation_round_ = targets_.front().primary->start_confirmation_round();
   if (request.transaction_id() == 0) return;
   for (const RequestTarget& target : targets_) {
     if (target.transaction) target.transaction->requests.contexts.push_back(this);
@@ -134,33 +131,26 @@ Task<> RequestContext::yield_if_needed() {
   check_target(targets_.front());
 }
 
-bool RequestContext::has_lease(const RequestTarget& target) {
-  return target.primary->try_confirm_round(confirmation_round_) &&
-         target.primary->has_lease(snapshot_);
-}
-
-Task<> RequestContext::confirm_lease(const RequestTarget& target) {
+Task<> RequestContext::wait_for_lease(const RequestTarget& target, Timestamp timestamp) {
   try {
-    co_await target.primary->wait_for_lease(snapshot_, confirmation_round_);
+    co_await target.primary->wait_for_lease(timestamp);
   } catch (SqlError& error) {
     if (!target.transaction) error.sqlstate = SqlState::kNotPrimary;
     throw;
   }
 }
 
-bool RequestContext::request_confirmations() {
-  bool are_all_confirmed = true;
-  for (const RequestTarget& target : targets_) {
-    if (!target.is_stable)
-      are_all_confirmed &= target.primary->try_confirm_round(confirmation_round_);
-  }
-  return are_all_confirmed;
+bool RequestContext::has_leases(Timestamp timestamp) const {
+  // Each primary without a lease requests one.
+  bool has_all_leases = true;
+  for (const RequestTarget& target : targets_)
+    has_all_leases &= target.is_stable || target.primary->has_lease(timestamp);
+  return has_all_leases;
 }
 
-Task<> RequestContext::confirm_leases() {
-  if (targets_.size() > 1) request_confirmations();
+Task<> RequestContext::wait_for_leases(Timestamp timestamp) {
   for (const RequestTarget& target : targets_) {
-    if (!target.is_stable && !has_lease(target)) co_await confirm_lease(target);
+    if (!target.is_stable) co_await wait_for_lease(target, timestamp);
   }
 }
 

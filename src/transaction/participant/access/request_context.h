@@ -92,14 +92,15 @@ class RequestContext {
   void check_target(const RequestTarget& target) const;
   // Throws kShardDraining if the shard is draining and this request can start again elsewhere.
   void check_draining(const RequestTarget& target) const;
-  // True if the target's primary has a lease for the snapshot, and needs no further confirmation.
-  bool has_lease(const RequestTarget& target);
+  // True if the target's primary has a lease for the snapshot.
+  [[nodiscard]] bool has_lease(const RequestTarget& target) const {
+    return target.primary->has_lease(snapshot_);
+  }
   // Waits for has_lease.
-  Task<> confirm_lease(const RequestTarget& target);
-  // Asks the followers of all targets at once. Returns true if no answer is missing.
-  bool request_confirmations();
-  // Returns when no shard can have had another primary while this request read from it.
-  Task<> confirm_leases();
+  Task<> confirm_lease(const RequestTarget& target) { return wait_for_lease(target, snapshot_); }
+  // True if each target is stable, or has a lease for `timestamp`.
+  [[nodiscard]] bool has_leases(Timestamp timestamp) const;
+  Task<> wait_for_leases(Timestamp timestamp);
   void cancel_execution();
   [[nodiscard]] bool is_canceled() const { return is_canceled_; }
   // Precedes the first step that a repetition of the request must not follow.
@@ -138,6 +139,7 @@ class RequestContext {
 
  private:
   [[nodiscard]] bool can_refuse() const;
+  static Task<> wait_for_lease(const RequestTarget& target, Timestamp timestamp);
 
   RequestTargets targets_;
   std::shared_ptr<const PrimaryTable> primary_table_;
@@ -145,8 +147,6 @@ class RequestContext {
   std::vector<uint32_t> target_numbers_;
   uint64_t shard_generation_;
   Timestamp snapshot_;
-  // Started at the request's arrival.
-  ConfirmationRound confirmation_round_ = 0;
   // 0 is no timeout.
   Duration commit_wait_timeout_;
   bool is_nowait_ = false;

@@ -140,6 +140,7 @@ Task<> roll_back_to_savepoint(RequestContext& context, ReadValidator& validator)
     // rollback that releases them.
     const bool keeps_locks = context.request.roll_back().keeps_locks() && !transaction.spill;
     if (keeps_locks) marks.push_back(mark);
+    if (!keeps_locks) target.primary->record_release();
     co_await undo_changes(context, validator, target, mark, keeps_locks);
   }
 }

@@ -141,7 +141,6 @@ Task<> SnapshotReader::take_ordered_snapshot(const RequestTarget& target,
     std::vector<ShardTransactionPointer> later_voters = find_voters();
     if (later_voters.empty()) break;
     const TimePoint end_time = loop.get_time() + delay;
-    context_.environment.delay_acknowledgements(delay);
     co_await context_.wait_until_ended(target, std::move(later_voters));
     if (loop.get_time() <= end_time) break;
   }

@@ -57,14 +57,12 @@ TransactionOutcome get_outcome(const proto::TransactionStatus& status) {
              : TransactionOutcome::make_abort();
 }
 
-// Precedes a response with `status`. The commit timestamp of a vote can be any higher one.
-Task<> wait_before_revealing(ShardParticipant& primary, const proto::TransactionStatus& status) {
-  const bool is_vote = status.code() == proto::TransactionStatus::VOTED;
-  if (!is_vote && status.code() != proto::TransactionStatus::COMMITTED) co_return;
-  const Timestamp timestamp = is_vote ? kMaxTimestamp : status.commit_timestamp();
-  const Duration delay = std::max(primary.get_response_delay(timestamp),
-                                  primary.get_environment().clock.get_commit_wait(timestamp));
-  if (delay > Duration::zero()) co_await primary.get_environment().loop.sleep_for(delay);
+// Returns the status of ShardParticipant::resolve_transaction, with its revealed timestamp.
+Task<proto::TransactionStatus> resolve_on_primary(ShardParticipant& primary, TransactionId id,
+                                                  bool force_abort, Timestamp bound) {
+  proto::TransactionStatus status = co_await primary.resolve_transaction(id, force_abort, bound);
+  status.set_revealed_timestamp(primary.get_revealed_timestamp(/*limit=*/0));
+  co_return status;
 }
 
 }  // namespace
@@ -191,25 +189,24 @@ Task<> TransactionRecovery::ask_home_shards(std::vector<InDoubt> batch) {
 }
 
 Task<proto::TransactionStatus> TransactionRecovery::resolve_and_notify(
-    std::shared_ptr<ShardParticipant> home, TransactionId id, bool force_abort) {
+    std::shared_ptr<ShardParticipant> home, TransactionId id, bool force_abort, Timestamp bound) {
   const ShardTransactionPointer transaction = home->get_locks().find_transaction(id);
-  proto::TransactionStatus status = co_await home->resolve_transaction(id, force_abort);
+  proto::TransactionStatus status = co_await resolve_on_primary(*home, id, force_abort, bound);
   if (status.code() == proto::TransactionStatus::VOTED) {
-    status = co_await count_votes(*home, id, force_abort, std::move(status));
+    status = co_await count_votes(*home, id, force_abort, bound, std::move(status));
   }
   if (transaction && status.code() == proto::TransactionStatus::ABORTED) {
     proto::AbortNotice notice;
     notice.set_transaction_id(id);
     rpc_node_.send_to_connection(transaction->connection_id, notice);
   }
-  co_await wait_before_revealing(*home, status);
   co_return status;
 }
 
 // The result needs no log entry on the home shard: it follows from durable votes and commit
 // barriers, so every later question gets the same one.
 Task<proto::TransactionStatus> TransactionRecovery::count_votes(
-    ShardParticipant& home, TransactionId id, bool force_abort,
+    ShardParticipant& home, TransactionId id, bool force_abort, Timestamp bound,
     proto::TransactionStatus home_vote) {
   const std::vector<ShardId> shard_ids = home.get_state().find_vote(id)->participant_shard_ids;
   std::vector<proto::TransactionStatus> votes(shard_ids.size());
@@ -217,14 +214,19 @@ Task<proto::TransactionStatus> TransactionRecovery::count_votes(
   proto::CommitVoteRequest request;
   request.set_transaction_id(id);
   request.set_force_abort(force_abort);
+  request.set_min_timestamp(bound);
   for (size_t index = 0; index < shard_ids.size(); ++index) {
     request.set_shard_id(shard_ids[index]);
     calls.start_task(call_primary<proto::TransactionStatus>(shard_ids[index], request),
                      votes[index]);
   }
   co_await calls.wait_for_tasks();
+  Timestamp revealed_timestamp = home_vote.revealed_timestamp();
+  for (const proto::TransactionStatus& vote : votes)
+    revealed_timestamp = std::max(revealed_timestamp, vote.revealed_timestamp());
   proto::TransactionStatus status =
       std::accumulate(votes.begin(), votes.end(), std::move(home_vote), combine_votes);
+  status.set_revealed_timestamp(revealed_timestamp);
   if (status.code() == proto::TransactionStatus::VOTED)
     status.set_code(proto::TransactionStatus::COMMITTED);
   if (const auto transaction = home.get_locks().find_transaction(id);
@@ -237,8 +239,8 @@ Task<proto::TransactionStatus> TransactionRecovery::count_votes(
 Task<> TransactionRecovery::serve_vote_request(proto::CommitVoteRequest request, RpcCaller caller) {
   proto::TransactionStatus vote;
   if (const auto primary = shards_.find_primary(request.shard_id())) {
-    vote = co_await primary->resolve_transaction(request.transaction_id(), request.force_abort());
-    co_await wait_before_revealing(*primary, vote);
+    vote = co_await resolve_on_primary(*primary, request.transaction_id(), request.force_abort(),
+                                       request.min_timestamp());
   }
   rpc_node_.send_response(caller, vote);
 }
@@ -249,11 +251,10 @@ Task<> TransactionRecovery::serve_request(proto::ResolveRequest request, RpcCall
   for (const TransactionId id : request.transaction_ids()) {
     proto::TransactionStatus& status = *response.add_statuses();
     if (const auto primary = shards_.find_primary(get_home_shard(id))) {
-      lookups.start_task(resolve_and_notify(primary, id, request.force_abort()), status);
+      lookups.start_task(resolve_and_notify(primary, id, request.force_abort(), request.min_timestamp()), status);
     }
   }
   co_await lookups.wait_for_tasks();
-  response.set_has_change_consumers(shards_.get_environment().change_retention.has_consumers());
   rpc_node_.send_response(caller, response);
 }
 

@@ -1,9 +1,12 @@
 #include "transaction/participant/commit/shard_participant.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/check.h"
 #include "transaction/participant/bulk/entry_compression.h"
 #include "transaction/participant/early_release/provisional_versions.h"
 #include "transaction/participant/state/row_write_codec.h"
+#include "transaction/real_time_order.h"
 #include "types/row_codec.h"
 
 namespace tessera {
@@ -119,8 +122,9 @@ ShardParticipant::ShardParticipant(ShardEnvironment& environment, ShardState& st
   if (shard_id_ >= environment.undecided_counts.size())
     environment.undecided_counts.resize(shard_id_ + 1);
   environment.undecided_counts[shard_id_] = 0;
-  environment.delay_acknowledgements(kNewPrimaryDelay);
-  inherit_delay(std::max(kNewPrimaryDelay, state.get_logged_delay()));
+  environment.max_start_timestamp = start_timestamp_;
+  // The predecessor's locks are gone, and so is the round of its last release.
+  record_release();
   // In log order, so that each transaction follows its predecessors.
   absl::btree_multimap<Timestamp, TransactionId> ids;
   for (const auto& [id, prepared] : state.get_prepared_transactions())
@@ -194,22 +198,38 @@ void ShardParticipant::report_applied(LogIndex index) {
   applied_.notify_all();
 }
 
-Task<> ShardParticipant::wait_for_lease(Timestamp timestamp, ConfirmationRound round) {
-  EventLoop& loop = environment_.loop;
-  const TimePoint fallback_time = loop.get_time() + kLeasePollInterval;
-  while (!is_stopped_) {
-    const TimePoint now = loop.get_time();
-    const bool is_leased = has_lease(timestamp);
-    if (WaitQueue* queue =
-            round == 0 ? nullptr : replica_.request_confirmation(round, now >= fallback_time)) {
-      co_await queue->wait_for_notification(loop, now + kLeasePollInterval);
-    } else if (is_leased) {
-      co_return;
-    } else {
-      co_await loop.sleep_for(kLeasePollInterval);
-    }
+Task<> ShardParticipant::wait_for_lease(Timestamp timestamp) {
+  while (!has_lease(timestamp)) {
+    if (is_stopped_) throw make_unavailable_error(shard_id_);
+    co_await environment_.loop.sleep_for(kLeasePollInterval);
   }
-  throw make_unavailable_error(shard_id_);
+}
+
+Task<> ShardParticipant::confirm_primary() {
+  const auto self = shared_from_this();
+  RealTimeOrder order(environment_.loop, environment_.quorum);
+  order.reveal_timestamp(start_timestamp_);
+  const QuorumValues bound = co_await order.wait_for_bound(order.request_round());
+  co_await order.wait_until_stable();
+  co_await wait_for_lease(bound.timestamp);
+}
+
+bool ShardParticipant::try_observe_release_bound() {
+  if (release_round_ == 0) return true;
+  const std::optional<QuorumValues> bound = environment_.quorum.find_bound(release_round_);
+  if (!bound) return false;
+  environment_.clock.observe_timestamp(bound->timestamp);
+  release_round_ = 0;
+  return true;
+}
+
+// The transaction has had its locks since before any later release.
+Task<> ShardParticipant::wait_for_release_bound(ShardTransaction& transaction) {
+  // A cutover waits for a running request, instead of refusing its commit.
+  ++transaction.requests.running_count;
+  const absl::Cleanup end_request = [&] { --transaction.requests.running_count; };
+  RealTimeOrder order(environment_.loop, environment_.quorum);
+  environment_.clock.observe_timestamp((co_await order.wait_for_bound(release_round_)).timestamp);
 }
 
 LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, TransactionId id,
@@ -222,8 +242,6 @@ LogIndex ShardParticipant::append_entry(proto::ShardEntry::Kind kind, Transactio
   entry.set_timestamp(timestamp);
   entry.set_write_set(std::move(write_set));
   entry.set_has_increments(has_increments);
-  if (kind == proto::ShardEntry::COMMIT || kind == proto::ShardEntry::COMMIT_PREPARED)
-    add_inherited_delay(entry);
   if (vote != nullptr) *entry.mutable_vote() = *vote;
   return entry.write_set().size() >= kMinBulkWriteSetSize ? append_bulk_entry(entry)
                                                           : append_entry(entry);
@@ -255,6 +273,8 @@ Task<proto::IdRangeResponse> ShardParticipant::record_id_range(proto::IdRangeReq
   entry.set_transaction_id(make_transaction_id(request.first_id(), shard_id_));
   *entry.mutable_id_range() = request;
   if (!co_await wait_until_applied(append_entry(entry))) throw make_unavailable_error(shard_id_);
+  // No former primary may report these ids as unreserved.
+  co_await confirm_primary();
   response.set_is_recorded(true);
   co_return response;
 }
@@ -276,7 +296,7 @@ bool ShardParticipant::fits_in_one_entry(const ShardTransaction& transaction) {
 
 Task<ShardTransactionPointer> ShardParticipant::wait_until_loggable(TransactionId id) {
   const ShardTransactionPointer transaction = get_idle_transaction(id);
-  if (transaction->dependencies.is_empty() && replica_.has_recent_quorum()) co_return transaction;
+  if (!try_observe_release_bound()) co_await wait_for_release_bound(*transaction);
   // A predecessor whose COMMIT entry is in this log needs no wait: if that entry is lost, so is
   // every later one.
   if (!transaction->dependencies.is_empty() &&
@@ -307,6 +327,10 @@ Task<Timestamp> ShardParticipant::vote_for_transaction(
     absl::Span<const LockToken> lock_tokens) {
   const auto self = shared_from_this();
   const ShardTransactionPointer transaction = get_idle_transaction(id);
+  if (!try_observe_release_bound()) {
+    co_await wait_for_release_bound(*transaction);
+    get_idle_transaction(id);
+  }
   DependencySet& dependencies = transaction->dependencies;
   if (!replica_.has_recent_quorum() ||
       (!dependencies.is_empty() &&
@@ -329,7 +353,7 @@ Task<Timestamp> ShardParticipant::vote_for_transaction(
   const Timestamp predecessor_timestamp = dependencies.find_max_commit_timestamp();
   if (predecessor_timestamp <= timestamp) co_return timestamp;
   // No durable entry has this timestamp yet, so only the lease keeps the next primary's clock above
-  // it. A snapshot from the clocks of all shards relies on that.
+  // it.
   while (!has_lease(predecessor_timestamp)) {
     if (is_stopped_) throw make_lost_entry_error(shard_id_);
     co_await environment_.loop.sleep_for(kLeasePollInterval);
@@ -408,8 +432,11 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
   const ShardTransactionPointer transaction = co_await wait_until_loggable(id);
   check_lock_tokens(lock_tokens);
   if (!transaction->writes.has_changes() && !must_log) {
-    end_transaction(*transaction, std::nullopt);
-    co_await wait_for_lease(0);
+    // The clock has passed the request's bound, which the ceiling of a former primary has not.
+    ++transaction->requests.running_count;
+    co_await wait_for_lease(environment_.clock.generate_timestamp());
+    --transaction->requests.running_count;
+    end_transaction(*get_idle_transaction(id), std::nullopt);
     co_return 0;
   }
   reject_abandoned_id(environment_, replica_, id);
@@ -428,10 +455,7 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
   transaction->commit.start_committing(commit_timestamp);
   transaction->commit.set_prepare_time(environment_.loop.get_time());
   if (!is_chunked) {
-    mark_commit_visible(*transaction,
-                        transaction->commit.get_prepare_time() +
-                            std::max(get_response_delay(commit_timestamp),
-                                     environment_.clock.get_commit_wait(commit_timestamp)));
+    mark_commit_visible(*transaction, commit_timestamp);
     record_commit(*transaction, commit_timestamp);
     release_rows_early(*transaction);
   }
@@ -479,7 +503,6 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
   entry.set_kind(proto::ShardEntry::COMMIT_PREPARED);
   entry.set_transaction_id(transaction.id);
   entry.set_timestamp(outcome.get_commit_timestamp());
-  add_inherited_delay(entry);
   replica_.defer_entry(entry.SerializeAsString());
   environment_.loop.record_indirect_work();
   state_.apply_commit_early(transaction.id, outcome.get_commit_timestamp());
@@ -498,6 +521,7 @@ void ShardParticipant::record_commit(const ShardTransaction& transaction,
                                      Timestamp commit_timestamp) {
   if (!transaction.writes.has_increments()) return;
   environment_.clock.observe_timestamp(commit_timestamp);
+  max_increment_timestamp_ = std::max(max_increment_timestamp_, commit_timestamp);
   for (const auto& row : transaction.locks.rows) {
     if (row->second.escrow) row->second.escrow->record_commit(transaction.id);
   }
@@ -546,6 +570,7 @@ void ShardParticipant::end_transaction(ShardTransaction& transaction,
                                        std::optional<TransactionOutcome> outcome) {
   if (transaction.commit.is_undecided()) --environment_.undecided_counts[shard_id_];
   if (outcome) {
+    if (!outcome->is_commit() && transaction.has_disclosed_locks()) record_release();
     transaction.commit.end_with_outcome(*outcome);
   } else {
     transaction.commit.end_without_outcome();

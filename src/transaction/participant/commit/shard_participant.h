@@ -124,27 +124,24 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   // True only if has_lease is true for every primary of this loop. Requires that it has not
   // stopped.
   bool has_shared_lease(Timestamp timestamp) { return replica_.has_shared_lease(timestamp); }
-  // See Replica for the rounds. A response that claims to be current needs one that has started
-  // after the arrival of its request, unless a log entry confirms it.
-  ConfirmationRound start_confirmation_round() { return replica_.start_confirmation_round(); }
-  // Returns whether a quorum has confirmed `round`, and otherwise asks one.
-  bool try_confirm_round(ConfirmationRound round) {
-    return round == 0 ||
-           (!is_stopped_ && replica_.request_confirmation(round, /*asks_all=*/false) == nullptr);
-  }
-  // See Replica. Both require that this primary has not stopped.
-  [[nodiscard]] QuorumKey make_quorum_key() const { return replica_.make_quorum_key(); }
-  [[nodiscard]] uint64_t get_quorum_generation() const { return replica_.get_quorum_generation(); }
-  // Waits for has_lease and for the confirmation of `round`. Throws 40001 if the primary stops
-  // first.
-  Task<> wait_for_lease(Timestamp timestamp, ConfirmationRound round = 0);
+  // Waits for has_lease. Throws 40001 if the primary stops first.
+  Task<> wait_for_lease(Timestamp timestamp);
+  // See Replica.
+  [[nodiscard]] Timestamp get_ceiling() const { return is_stopped_ ? 0 : replica_.get_ceiling(); }
+  // For a response that no coordinator checks against a round. Returns once no successor can have
+  // answered before the call, and no predecessor can answer after it. Throws 40001 otherwise.
+  Task<> confirm_primary();
+  // Precedes the release of locks without a commit. Whoever has them next commits above everything
+  // that their holder's client can have seen.
+  void record_release() { release_round_ = environment_.quorum.request_round(); }
 
   [[nodiscard]] Duration get_age() const { return environment_.loop.get_time() - start_time_; }
-  // Precedes a commit that another shard's loop keeps from clients for `delay`.
-  void inherit_delay(Duration delay);
-  // Returns the wait before a response that can reveal this shard's commits up to `timestamp`.
-  [[nodiscard]] Duration get_response_delay(Timestamp timestamp = kMaxTimestamp) const;
-  [[nodiscard]] TimePoint get_inherited_delay_end_time() const { return inherited_delay_end_time_; }
+  // Returns what must be stable before a client learns of this primary, and of its commits up to
+  // `limit`.
+  [[nodiscard]] Timestamp get_revealed_timestamp(Timestamp limit) const {
+    return std::max(start_timestamp_,
+                    std::min(limit, std::max(get_max_timestamp(), max_increment_timestamp_)));
+  }
   // Returns an upper bound of the timestamps that the shard has applied.
   [[nodiscard]] Timestamp get_max_timestamp() const {
     return is_stopped_ ? kMaxTimestamp : state_.get_max_timestamp();
@@ -170,6 +167,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
                                        absl::Span<const LockToken> lock_tokens = {});
   // Decides to commit on the home shard. Throws 40001 if the transaction certainly did not commit,
   // and 08007 if the primary stopped after appending the decision.
+  // Returns 0 if it had nothing to log.
   Task<Timestamp> commit_transaction(TransactionId id, bool must_log,
                                      absl::Span<const LockToken> lock_tokens = {});
   // Throws `sqlstate` if DDL has revoked one of the locks, even if it has yet to commit.
@@ -183,8 +181,9 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void disconnect_transaction(ShardTransaction& transaction);
   // On the home shard, or a participant of a parallel commit: returns VOTED or the outcome, after
   // making a commit impossible if the transaction has no connected coordinator or `force_abort` is
-  // set.
-  Task<proto::TransactionStatus> resolve_transaction(TransactionId id, bool force_abort);
+  // set. IN_PROGRESS requires a ceiling of at least `bound`.
+  Task<proto::TransactionStatus> resolve_transaction(TransactionId id, bool force_abort,
+                                                     Timestamp bound);
   // Returns a timestamp below which no transaction is or will be prepared on this shard.
   Task<Timestamp> find_prepare_watermark();
   // Deletes the decisions that are older than `retention` and below `cluster_prepare_watermark`,
@@ -204,6 +203,10 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   void count_undecided(const ShardTransaction& transaction);
   // Throws 40001 unless the transaction is open here and has no running request.
   ShardTransactionPointer get_idle_transaction(TransactionId id);
+  // Returns whether the clock has passed the bound of the last record_release.
+  bool try_observe_release_bound();
+  // Waits until it has passed the bound of each earlier one. Throws 40001 after a timeout.
+  Task<> wait_for_release_bound(ShardTransaction& transaction);
   // Like get_idle_transaction, once the transaction can be logged.
   Task<ShardTransactionPointer> wait_until_loggable(TransactionId id);
   bool fits_in_one_entry(const ShardTransaction& transaction);
@@ -212,8 +215,6 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   LogIndex append_entry(proto::ShardEntry::Kind kind, TransactionId id, Timestamp timestamp,
                         std::string write_set = {}, bool has_increments = false,
                         const proto::CommitVote* vote = nullptr);
-  // For an entry that commits.
-  void add_inherited_delay(proto::ShardEntry& entry) const;
   // Throws 40001 if it aborts the transaction.
   void check_commit_barrier(ShardTransaction& transaction);
   // Returns the timestamp of the last entry, which carries `vote`.
@@ -238,8 +239,12 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   const TimePoint start_time_ = environment_.loop.get_time();
   // Of the last round of expiry, or the start.
   TimePoint expiry_round_time_ = start_time_;
-  // Votes do not report this delay, or commits could prolong it for each other without end.
-  TimePoint inherited_delay_end_time_ = TimePoint::min();
+  // Above the ceilings of all earlier primaries.
+  const Timestamp start_timestamp_ = environment_.clock.generate_timestamp();
+  // The last commit of increments, which other increments see before it is applied.
+  Timestamp max_increment_timestamp_ = 0;
+  // The round that is fresh for the last release, or 0 once the clock has passed its bound.
+  RoundNumber release_round_ = 0;
   bool is_stopped_ = false;
   bool is_draining_ = false;
   // Empty once the drain admits no transaction.

@@ -19,13 +19,11 @@ proto::TransactionStatus make_status(proto::TransactionStatus::Code code,
 }  // namespace
 
 Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(TransactionId id,
-                                                                     bool force_abort) {
+                                                                     bool force_abort, Timestamp bound) {
   const auto self = shared_from_this();
   // The second pass runs once the commit barrier is applied, and with it any earlier COMMIT or
   // vote. An expired id needs one too: its EXPIRE entry can precede such an entry.
   bool has_applied_barrier = false;
-  const ConfirmationRound round = start_confirmation_round();
-  bool has_waited = false;
   while (!is_stopped_) {
     if (const auto* vote = state_.find_vote(id)) {
       if (!vote->predecessor_ids.empty()) break;
@@ -48,9 +46,7 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
       if (is_stopped_) break;
     }
     if (is_in_progress()) {
-      if (has_lease(0) &&
-          replica_.request_confirmation(round, std::exchange(has_waited, true)) == nullptr &&
-          !locks_.find_transaction(id)->commit.is_syncing_last_entry())
+      if (has_lease(bound) && !locks_.find_transaction(id)->commit.is_syncing_last_entry())
         co_return make_status(proto::TransactionStatus::IN_PROGRESS);
       // The lease of a healthy primary expires too, after idleness or a short delay.
       co_await environment_.loop.sleep_for(kLeasePollInterval);
@@ -69,24 +65,6 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
     pending_barrier_ids_.erase(id);
   }
   co_return make_status(proto::TransactionStatus::UNAVAILABLE);
-}
-
-void ShardParticipant::inherit_delay(Duration delay) {
-  inherited_delay_end_time_ =
-      std::max(inherited_delay_end_time_, environment_.loop.get_time() + add_delay_margin(delay));
-  environment_.inherited_delay_end_time =
-      std::max(environment_.inherited_delay_end_time, inherited_delay_end_time_);
-}
-
-void ShardParticipant::add_inherited_delay(proto::ShardEntry& entry) const {
-  entry.set_acknowledgement_delay_nanoseconds(
-      get_remaining_time(environment_.loop, inherited_delay_end_time_).count());
-}
-
-Duration ShardParticipant::get_response_delay(Timestamp timestamp) const {
-  return std::max(get_remaining_time(environment_.loop, inherited_delay_end_time_),
-                  environment_.acknowledgement_delay.get_remaining_delay(
-                      environment_.loop.get_time(), timestamp));
 }
 
 Task<Timestamp> ShardParticipant::find_prepare_watermark() {

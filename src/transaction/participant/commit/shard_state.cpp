@@ -26,7 +26,6 @@ void ShardState::apply_entry(std::string_view payload) {
   if (entry.kind() != proto::ShardEntry::COMMIT_BARRIER) {
     max_id_block_ = std::max(max_id_block_, get_id_block(id));
   }
-  extend_logged_delay(Duration(entry.acknowledgement_delay_nanoseconds()));
   switch (entry.kind()) {
     case proto::ShardEntry::COMMIT:
       decisions_.record_commit({id, entry.timestamp()});
@@ -222,15 +221,6 @@ void ShardState::observe_timestamp(Timestamp timestamp) {
   environment_.clock.observe_timestamp(timestamp);
 }
 
-void ShardState::extend_logged_delay(Duration delay) {
-  if (delay == Duration::zero()) return;
-  logged_delay_end_time_ = std::max(logged_delay_end_time_, environment_.loop.get_time() + delay);
-}
-
-Duration ShardState::get_logged_delay() const {
-  return get_remaining_time(environment_.loop, logged_delay_end_time_);
-}
-
 size_t ShardState::count_prepared_bytes() const {
   size_t byte_count = 0;
   for (const auto& [id, prepared] : prepared_transactions_) {
@@ -243,7 +233,6 @@ std::string ShardState::save_state() const {
   proto::SavedShardState state;
   state.set_format_version(kShardStateFormatVersion);
   state.set_max_timestamp(max_timestamp_);
-  state.set_acknowledgement_delay_nanoseconds(get_logged_delay().count());
   state.set_max_id_block(max_id_block_);
   id_ranges_.save_state(state);
   for (const auto& [relation_id, relation] : relations_) {
@@ -281,7 +270,6 @@ void ShardState::restore_state(std::string_view bytes) {
                 "shard {} has state format version {}, expected {}", shard_id_,
                 state.format_version(), kShardStateFormatVersion);
   observe_timestamp(state.max_timestamp());
-  extend_logged_delay(add_delay_margin(Duration(state.acknowledgement_delay_nanoseconds())));
   max_id_block_ = state.max_id_block();
   id_ranges_.restore_state(state);
   relations_.clear();

@@ -7,10 +7,10 @@
 #include <string_view>
 #include <vector>
 
+#include "metadata/quorum/quorum_client.h"
 #include "replication/hybrid_clock.h"
 #include "runtime/wait_queue.h"
 #include "transaction/participant/bulk/unpublished_relations.h"
-#include "transaction/participant/commit/acknowledgement_delay.h"
 #include "transaction/participant/commit/change_capture.h"
 #include "transaction/participant/commit/decision_log.h"
 #include "transaction/participant/commit/id_range_set.h"
@@ -30,21 +30,11 @@ struct ShardEnvironment {
     clock.observe_timestamp(store.get_garbage_collection_horizon());
     return clock.generate_timestamp();
   }
-  // No client learns of a later commit on this loop for `duration`.
-  void delay_acknowledgements(Duration duration) {
-    acknowledgement_delay.extend_delay(loop.get_time(), duration, clock.generate_timestamp());
-  }
-  // `response` reports a vote or a commit at `timestamp`.
-  template <typename Response>
-  void report_acknowledgement_delay(Response& response, Timestamp timestamp) const {
-    const Duration round_delay = acknowledgement_delay.get_remaining_delay(loop.get_time());
-    response.set_acknowledgement_delay_nanoseconds(
-        std::max(round_delay, clock.get_commit_wait(timestamp)).count());
-  }
 
   EventLoop& loop;
   MvccStore& store;
   HybridClock& clock;
+  QuorumClient& quorum;
   // Reused for each entry, so that applying one allocates nothing.
   proto::ShardEntry entry_buffer;
   proto::WriteSet write_set_buffer;
@@ -62,11 +52,9 @@ struct ShardEnvironment {
   uint64_t shard_generation = 0;
   // Indexed by ShardId: the number of undecided transactions on its primary.
   std::vector<uint32_t> undecided_counts;
-  // The maxima of all shards: see ShardState::get_max_timestamp and
-  // ShardParticipant::inherit_delay.
+  // The maxima of ShardState::get_max_timestamp and of the primaries' start timestamps.
   Timestamp max_shard_timestamp = 0;
-  TimePoint inherited_delay_end_time = TimePoint::min();
-  AcknowledgementDelay acknowledgement_delay;
+  Timestamp max_start_timestamp = 0;
   ChangeRetention change_retention;
 };
 
@@ -139,13 +127,10 @@ class ShardState {
     return shard_id_ == 0 || !id_ranges_.is_empty();
   }
   [[nodiscard]] bool is_id_reserved(uint64_t unique_id) const;
-  // Returns the remainder of the delays in the applied entries.
-  [[nodiscard]] Duration get_logged_delay() const;
 
  private:
   void observe_timestamp(Timestamp timestamp);
   void apply_id_range(const proto::IdRangeRequest& range);
-  void extend_logged_delay(Duration delay);
   // The result is valid until the next call.
   const proto::WriteSet& parse_write_set(const std::string& bytes);
   void apply_write_set(const std::string& bytes, TransactionId id, Timestamp commit_timestamp);
@@ -157,7 +142,6 @@ class ShardState {
   ShardEnvironment& environment_;
   ShardId shard_id_;
   Timestamp max_timestamp_ = 0;
-  TimePoint logged_delay_end_time_ = TimePoint::min();
   uint64_t max_id_block_ = 0;
   IdRangeSet id_ranges_;
   Relations relations_;

@@ -19,7 +19,8 @@ bool has_pending_vote(const ShardTransaction& transaction) {
 }  // namespace
 
 void DependencySet::add_predecessor(ShardTransaction& writer) {
-  are_predecessors_visible_ &= writer.dependencies.visibility_time_ != TimePoint::max();
+  are_predecessors_visible_ &= writer.dependencies.is_visible();
+  revealed_timestamp_ = std::max(revealed_timestamp_, writer.dependencies.visible_timestamp_);
   if (std::ranges::count(predecessors_, &writer, &ShardTransactionPointer::get) == 0) {
     predecessors_.push_back(writer.shared_from_this());
   }

@@ -18,7 +18,6 @@ using ShardTransactionPointer = std::shared_ptr<ShardTransaction>;
 struct ReceivedReceipts {
   uint32_t voter_mask = 0;
   Timestamp max_timestamp = 0;
-  TimePoint release_time = TimePoint::min();
 };
 
 // A transaction's position in the chains of early release on one shard. Its predecessors are the
@@ -32,16 +31,18 @@ class DependencySet {
   // Call it once the last entry before the outcome is encoded. Has no effect if the chain is too
   // long.
   void allow_early_release();
-  void set_visibility_time(TimePoint time) { visibility_time_ = time; }
+  void set_visible_timestamp(Timestamp timestamp) { visible_timestamp_ = timestamp; }
 
   [[nodiscard]] bool is_empty() const { return predecessors_.empty(); }
   [[nodiscard]] const std::vector<ShardTransactionPointer>& get_predecessors() const {
     return predecessors_;
   }
   [[nodiscard]] bool can_release_early() const { return can_release_early_; }
-  // See mark_commit_visible. It is TimePoint::max() until that call.
-  [[nodiscard]] TimePoint get_visibility_time() const { return visibility_time_; }
-  // Whether each predecessor had a visibility time when this transaction read its version.
+  // See mark_commit_visible.
+  [[nodiscard]] bool is_visible() const { return visible_timestamp_ != 0; }
+  // Returns the highest commit timestamp of the predecessors that were visible.
+  [[nodiscard]] Timestamp get_revealed_timestamp() const { return revealed_timestamp_; }
+  // Whether each predecessor was visible when this transaction read its version.
   [[nodiscard]] bool are_predecessors_visible() const { return are_predecessors_visible_; }
   // True if it has started from a provisional version that will never commit.
   [[nodiscard]] bool has_aborted_predecessor() const;
@@ -64,7 +65,8 @@ class DependencySet {
 
   std::vector<ShardTransactionPointer> predecessors_;
   std::vector<TransactionId> preparing_ids_;
-  TimePoint visibility_time_ = TimePoint::max();
+  Timestamp visible_timestamp_ = 0;
+  Timestamp revealed_timestamp_ = 0;
   bool are_predecessors_visible_ = true;
   bool can_release_early_ = false;
 };

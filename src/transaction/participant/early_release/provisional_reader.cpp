@@ -72,14 +72,13 @@ Task<> ProvisionalReader::wait_for_visible_versions(const RequestTarget& target,
   requests_receipts_ = true;
   const EventLoop& loop = context_.environment.loop;
   const TimePoint deadline = loop.get_time() + kReceiptTimeout;
-  for (TimePoint now = loop.get_time(); now < deadline; now = loop.get_time()) {
-    const auto version = std::ranges::find_if(row.provisional_versions, [now](const auto& other) {
-      return other.writer->dependencies.get_visibility_time() > now;
+  while (loop.get_time() < deadline) {
+    const auto version = std::ranges::find_if(row.provisional_versions, [](const auto& other) {
+      return !other.writer->dependencies.is_visible();
     });
     if (version == row.provisional_versions.end()) co_return;
     const ShardTransactionPointer writer = version->writer->shared_from_this();
-    co_await context_.wait_for_transaction(
-        target, *writer, std::min(deadline, writer->dependencies.get_visibility_time()));
+    co_await context_.wait_for_transaction(target, *writer, deadline);
   }
   co_await wait_for_provisional_versions(target, row);
 }

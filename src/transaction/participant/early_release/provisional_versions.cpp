@@ -32,8 +32,8 @@ void release_rows_early(ShardTransaction& transaction) {
   }
 }
 
-void mark_commit_visible(ShardTransaction& transaction, TimePoint visibility_time) {
-  transaction.dependencies.set_visibility_time(visibility_time);
+void mark_commit_visible(ShardTransaction& transaction, Timestamp commit_timestamp) {
+  transaction.dependencies.set_visible_timestamp(commit_timestamp);
   transaction.progress.notify_all();
 }
 

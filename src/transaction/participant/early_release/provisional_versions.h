@@ -17,7 +17,8 @@ void release_row_early(RowEntry& row);
 void release_rows_early(ShardTransaction& transaction);
 // Makes the write of a restored transaction to `row`, if there is one, provisional.
 void restore_provisional_version(RowEntry& row);
-// From `visibility_time` on, no statement of any session can miss the commit of `transaction`.
-void mark_commit_visible(ShardTransaction& transaction, TimePoint visibility_time);
+// Only a fault can still abort `transaction`, and no statement whose snapshot is at least
+// `commit_timestamp` can miss its commit.
+void mark_commit_visible(ShardTransaction& transaction, Timestamp commit_timestamp);
 
 }  // namespace tessera

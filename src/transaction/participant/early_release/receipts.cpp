@@ -51,7 +51,6 @@ Task<> ReceiptExchange::send_receipt(proto::PrepareRequest request) {
   proto::Receipt receipt;
   receipt.set_max_vote_timestamp(co_await wait_for_appended_votes(request));
   if (receipt.max_vote_timestamp() == 0) co_return;
-  shards_.get_environment().report_acknowledgement_delay(receipt, receipt.max_vote_timestamp());
   receipt.set_transaction_id(request.transaction_id());
   receipt.set_voter_count(request.participant_shard_ids_size() + 1);
   for (const ShardId shard_id : request.shard_ids())
@@ -74,20 +73,17 @@ Task<> ReceiptExchange::send_receipt(proto::PrepareRequest request) {
 }
 
 void ReceiptExchange::handle_receipt(const proto::Receipt& receipt) {
-  const TimePoint release_time =
-      loop_.get_time() + add_delay_margin(Duration(receipt.acknowledgement_delay_nanoseconds()));
   for (const ShardId shard_id : receipt.shard_ids()) {
     const ShardTransactionPointer voter = find_voter(shard_id, receipt.transaction_id());
     if (!voter) continue;
     ReceivedReceipts& received = voter->dependencies.receipts;
     received.voter_mask |= receipt.voter_mask();
     received.max_timestamp = std::max(received.max_timestamp, receipt.max_vote_timestamp());
-    received.release_time = std::max(received.release_time, release_time);
     if (std::cmp_less(std::popcount(received.voter_mask), receipt.voter_count())) continue;
     // The votes of its successors must be above its commit.
-    shards_.get_environment().clock.observe_timestamp(
-        compute_commit_timestamp(received.max_timestamp));
-    mark_commit_visible(*voter, received.release_time);
+    const Timestamp commit_timestamp = compute_commit_timestamp(received.max_timestamp);
+    shards_.get_environment().clock.observe_timestamp(commit_timestamp);
+    mark_commit_visible(*voter, commit_timestamp);
   }
 }
 
