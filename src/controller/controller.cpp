@@ -154,7 +154,11 @@ class Controller::Service {
         automatic_balancer_(rpc_node_, state_, monitor_, [this] { return is_leader(); }),
         quorum_service_(
             rpc_node_, state_,
-            [this] { return is_leader() && monitor_.has_initial_reports(state_); },
+            [this] {
+              // Restored metadata can lack later generations, which the shards' maps have.
+              return is_leader() && monitor_.has_initial_reports(state_) &&
+                     monitor_.get_term_reports().has_confirmed_shard(state_);
+            },
             [this] { request_change(); }) {
     rpc_node_.register_handler<proto::NodeHeartbeatRequest>(
         [this](const proto::NodeHeartbeatRequest& heartbeat, RpcCaller caller) {
@@ -316,6 +320,7 @@ class Controller::Service {
   void publish_state(ClusterState state) {
     const uint64_t previous_version = std::exchange(state_, std::move(state)).version;
     record_activity();
+    quorum_service_.handle_state_change();
     heartbeat_pacer_.set_node_count(state_.nodes.size());
     const proto::ClusterMapDelta delta = build_map_delta(state_, previous_version);
     std::optional<proto::ClusterMapDelta> whole_map;
@@ -479,8 +484,10 @@ class Controller::Service {
         heartbeat.final_log_id() != 0) {
       request_change();
     }
-    response.set_is_handover_pending(heartbeat.is_stopping() &&
-                                     is_handover_pending(state_, monitor_, heartbeat.node().id()));
+    response.set_is_handover_pending(
+        heartbeat.is_stopping() &&
+        (is_handover_pending(state_, monitor_, heartbeat.node().id()) ||
+         is_quorum_handover_pending(state_, monitor_, heartbeat.node().id())));
     if (registration == RegistrationStatus::kRegistered &&
         heartbeat.map_version() < state_.version && !has_large_delta_in_flight(connection_id)) {
       proto::ClusterMapDelta delta = build_map_delta(state_, heartbeat.map_version());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/metrics.h"
+#include "controller/quorum_service.h"
 
 namespace tessera {
 
@@ -25,10 +26,9 @@ void update_health_metrics(const ClusterState& state, const proto::ClusterStatus
   const proto::QuorumGeneration& generation = state.quorum.generation();
   set_gauge("quorum_generation", "The generation of the timestamp quorum.", generation.number());
   set_gauge("quorum_members", "Members of the timestamp quorum.", generation.members_size());
-  set_gauge("live_quorum_members", "Members of the timestamp quorum whose nodes are alive.",
+  set_gauge("live_quorum_members", "Members of the timestamp quorum whose processes are alive.",
             std::ranges::count_if(generation.members(), [&](const proto::QuorumProcess& member) {
-              const auto node = state.nodes.find(member.node_id());
-              return node != state.nodes.end() && node->second.is_alive();
+              return is_live_quorum_member(state, member);
             }));
   set_gauge("cluster_version", "The cluster version.", status.cluster_version());
   set_gauge("upgraded_nodes", "Live workers and coordinators that support a higher version.",

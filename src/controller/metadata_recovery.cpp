@@ -10,7 +10,7 @@
 #include "controller/replica_count.h"
 #include "controller/worker_succession.h"
 
-#include "controller/quorum_service.h"
+#include "metadata/quorum/seal_counter.h"
 
 namespace tessera {
 namespace {

@@ -9,8 +9,12 @@
 
 namespace tessera {
 
-// Returns whether `first` is a later record of the timestamp quorum than `second`.
-bool is_later_quorum_state(const proto::QuorumState& first, const proto::QuorumState& second);
+// Returns whether the process of `member` is still that of a live node.
+bool is_live_quorum_member(const ClusterState& state, const proto::QuorumProcess& member);
+// Returns whether the exit of `worker_id` should wait for the next generation, because it would
+// leave this one without a majority.
+bool is_quorum_handover_pending(const ClusterState& state, const NodeMonitor& monitor,
+                                NodeId worker_id);
 
 // Runs the GenerationPlanner on the leader, beside the planning of other changes.
 class QuorumService {
@@ -21,6 +25,8 @@ class QuorumService {
 
   // The client of the leader. Its rounds wait until the first generation is stored.
   QuorumClient& get_client() { return *client_; }
+  // Call it after each change of the state.
+  void handle_state_change() { state_changed_.notify_all(); }
   // Adds the planned record to `change`, if it follows the record that `change` has.
   void apply_plan(StateChange& change);
 
@@ -32,7 +38,7 @@ class QuorumService {
 
   Task<> run_planner();
   // Returns the highest clock of the shards' primaries, or nullopt unless all of them serve.
-  Task<std::optional<Timestamp>> fetch_shard_timestamp();
+  Task<std::optional<Timestamp>> fetch_shard_ceiling();
 
   RpcNode& rpc_node_;
   const ClusterState& state_;
@@ -43,6 +49,7 @@ class QuorumService {
   // The planner's input.
   ClusterMap map_;
   std::optional<Plan> plan_;
+  WaitQueue state_changed_;
 };
 
 }  // namespace tessera

@@ -93,7 +93,9 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
   rpc_server = create_rpc_server(runtime, options.node.listen_address, options.node.cluster_name);
   cluster_client =
       create_cluster_client(runtime, *rpc_server, NodeRole::kCoordinator, options.node);
-  components_->quorum_member.emplace(rpc_server->get_monitor_node(), /*file_system=*/nullptr);
+  components_->quorum_member.emplace(runtime, *rpc_server, /*file_system=*/nullptr);
+  for (size_t index = 0; index < runtime.get_loop_count(); ++index)
+    cluster_client->get_view(index).get_quorum().set_local_member(*components_->quorum_member);
   components_->id_allocator = std::make_unique<IdBlockClient>(runtime.get_loop(0), *cluster_client);
   IdBlockClient& id_allocator = *components_->id_allocator;
   for (size_t index = 0; index < runtime.get_loop_count(); ++index) {

@@ -172,10 +172,17 @@ class RpcNode {
   void send_to_connection(ConnectionId connection_id, const Request& request) {
     send_raw_to_connection(connection_id, get_method_id<Request>(), request);
   }
+  // Sends `message` on all incoming connections of this cluster's nodes, and first on each later
+  // one, so that it precedes every later response. A receiver needs no handler for it.
+  template <typename Request>
+  void set_greeting(const Request& message) {
+    set_raw_greeting(get_method_id<Request>(), std::make_unique<Request>(message));
+  }
 
   virtual EventLoop& get_loop() = 0;
 
  protected:
+  virtual void set_raw_greeting(MethodId method_id, std::unique_ptr<RpcMessage> message) = 0;
   // `handler` returns false for a malformed request, which closes the connection.
   virtual void register_raw(MethodId method_id,
                             absl::AnyInvocable<bool(std::string_view, RpcCaller)> handler) = 0;

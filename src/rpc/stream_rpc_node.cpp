@@ -161,6 +161,20 @@ void StreamRpcNode::adopt_stream(std::unique_ptr<Stream> stream,
   RpcConnection& connection = create_connection();
   if (is_failure_detection_loop(handshake.loop_index())) connection.disable_keepalives();
   connection.start_incoming(std::move(stream), handshake);
+  send_greeting(connection);
+}
+
+void StreamRpcNode::set_raw_greeting(MethodId method_id, std::unique_ptr<RpcMessage> message) {
+  greeting_method_id_ = method_id;
+  greeting_ = std::move(message);
+  for (const auto& [connection_id, connection] : connections_) send_greeting(*connection);
+}
+
+void StreamRpcNode::send_greeting(RpcConnection& connection) {
+  if (greeting_ && connection.is_incoming() && !connection.is_closed() &&
+      connection.get_peer_cluster_id() == cluster_id_) {
+    connection.send_request(greeting_method_id_, *greeting_, kNoTimeout, nullptr);
+  }
 }
 
 void StreamRpcNode::register_raw(MethodId method_id, RawHandler handler) {
@@ -186,6 +200,8 @@ bool StreamRpcNode::handle_request(RpcConnection& connection, const Frame& frame
   }
   const auto handler = handlers_.find(frame.header.method_id);
   if (handler != handlers_.end()) return handler->second(frame.payload, caller);
+  // A greeting.
+  if (!connection.is_incoming() && caller.request_id == 0) return true;
   const SqlError error(SqlState::kInternalError, "RPC method_id {:#x} has no handler on this node",
                        frame.header.method_id);
   if (frame.header.method_id != get_method_id<proto::RpcIdleQuery>()) {

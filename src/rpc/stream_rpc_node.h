@@ -47,6 +47,7 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
  private:
   using RawHandler = absl::AnyInvocable<bool(std::string_view, RpcCaller)>;
 
+  void set_raw_greeting(MethodId method_id, std::unique_ptr<RpcMessage> message) override;
   void register_raw(MethodId method_id, RawHandler handler) override;
   void send_raw_to_connection(ConnectionId connection_id, MethodId method_id,
                               const RpcMessage& request) override;
@@ -58,6 +59,7 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   RpcConnection& create_connection();
   // Returns null if the connection has closed.
   RpcConnection* find_open_connection(ConnectionId connection_id);
+  void send_greeting(RpcConnection& connection);
   void schedule_keepalive_check();
 
   EventLoop& loop_;
@@ -77,6 +79,8 @@ class StreamRpcNode : public RpcNode, private RpcConnectionOwner {
   // The peer of each outgoing connection.
   absl::flat_hash_map<ConnectionId, Peer*> connection_peers_;
   absl::btree_map<ConnectionId, std::unique_ptr<RpcConnection>> connections_;
+  MethodId greeting_method_id_ = 0;
+  std::unique_ptr<RpcMessage> greeting_;
   ConnectionId next_connection_id_ = 1;
   TimerId keepalive_timer_id_ = 0;
 };

@@ -11,6 +11,7 @@
 #include "sql/routines/pure_calls.h"
 #include "storage/key_value_store.h"
 #include "transaction/commit_announcer.h"
+#include "worker/ceiling_service.h"
 #include "worker/checksum_service.h"
 #include "worker/participant_service.h"
 #include "worker/sample_service.h"
@@ -105,6 +106,7 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     register_announcement_handler(rpc_node, parts.timestamp_floor,
                                   [&loop] { return loop.clock.get_leading_time(); });
     register_checksum_service(rpc_node, cluster_view, loop.participant.get_shards());
+    register_ceiling_service(rpc_node, cluster_view, loop.participant.get_shards());
     DiskWatchdog& watchdog = parts.disk_watchdogs.emplace_back(
         rpc_node, [&parts, index] { return parts.replication->get_log_stall_duration(index); });
     register_sample_service(rpc_node, watchdog, loop.participant.get_shards());
@@ -132,7 +134,9 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
   };
   parts.replication =
       create_replication_service(runtime, std::move(loop_contexts), replication_options);
-  parts.quorum_member.emplace(parts.rpc_server->get_monitor_node(), &runtime.get_file_system());
+  parts.quorum_member.emplace(runtime, *parts.rpc_server, &runtime.get_file_system());
+  for (size_t index = 0; index < runtime.get_loop_count(); ++index)
+    parts.cluster_client->get_view(index).get_quorum().set_local_member(*parts.quorum_member);
 }
 
 Worker::~Worker() = default;

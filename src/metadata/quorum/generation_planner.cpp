@@ -15,18 +15,30 @@ bool is_quorum_candidate(const NodeInfo& node) {
   return node.role != NodeRole::kController && node.is_alive && !node.is_abandoned;
 }
 
+// Such a cluster never shrinks to a quorum of one, whose loss would outlast the others' return.
+bool has_several_workers(const ClusterMap& map) {
+  return std::ranges::count_if(map.nodes, [](const auto& entry) {
+           return entry.second.role == NodeRole::kWorker && !entry.second.is_abandoned;
+         }) > 1;
+}
+
 }  // namespace
 
 Task<std::optional<proto::QuorumState>> GenerationPlanner::plan_next_state(
     const proto::QuorumState& state, const ClusterMap& map) {
   const std::vector<MemberProbe> probes = co_await probe_members(state, map);
+  for (const MemberProbe& probe : probes) {
+    // The metadata has been restored, and has lost that record.
+    if (probe.status && is_later_quorum_state(probe.status->seal(), state))
+      co_return probe.status->seal();
+  }
   if (state.has_successor()) co_return co_await finish_replacement(state, probes);
   co_return co_await name_successor(state, map, probes);
 }
 
 Task<GenerationPlanner::Status> GenerationPlanner::fetch_status(
     std::string address, const proto::QuorumStatusRequest& request) {
-  auto result = co_await rpc_node_.get_peer(address, options_.member_loop_index)
+  auto result = co_await rpc_node_.get_peer(address, kMonitorLoopIndex)
                     .call_method<proto::QuorumStatusResponse>(request, kQuorumProbeTimeout);
   if (result.error) co_return std::nullopt;
   co_return std::move(result.response);
@@ -76,9 +88,12 @@ Task<std::optional<proto::QuorumState>> GenerationPlanner::name_successor(
   size_t known_count = 0;
   for (int index = 0; index < state.generation().members_size(); ++index) {
     if (probes[index].status || probes[index].has_ended) ++known_count;
-    const auto node =
-        std::ranges::find(candidates, state.generation().members(index).node_id(), &NodeInfo::id);
-    if (probes[index].status && node != candidates.end()) live_members.push_back(*node);
+    const proto::QuorumProcess& member = state.generation().members(index);
+    const auto node = std::ranges::find(candidates, member.node_id(), &NodeInfo::id);
+    if (probes[index].status && node != candidates.end() &&
+        (*node)->incarnation == member.incarnation()) {
+      live_members.push_back(*node);
+    }
   }
   // A successor cannot be withdrawn, so it is named only if the replacement can end.
   if (!probes.empty() && known_count < get_quorum_majority(probes.size())) co_return std::nullopt;
@@ -86,7 +101,10 @@ Task<std::optional<proto::QuorumState>> GenerationPlanner::name_successor(
   const proto::QuorumStatusRequest request;
   while (!candidates.empty()) {
     const std::vector<const NodeInfo*> nodes = select_quorum_members(candidates, live_members);
-    if (!is_better_quorum(nodes, live_members, probes.size())) break;
+    if (nodes.empty() || (nodes.size() == 1 && probes.size() > 1 && has_several_workers(map)))
+      break;
+    // Equal generations are not exchanged.
+    if (live_members.size() == probes.size() && !is_better_quorum(nodes, live_members)) break;
     std::vector<Status> statuses(nodes.size());
     TaskGroup calls(rpc_node_.get_loop());
     for (size_t index = 0; index < nodes.size(); ++index)
@@ -107,7 +125,8 @@ Task<std::optional<proto::QuorumState>> GenerationPlanner::name_successor(
       proto::QuorumProcess& member = *successor.add_members();
       member.set_node_id(nodes[index]->id);
       member.set_address(nodes[index]->rpc_address);
-      member.set_loop_index(options_.member_loop_index);
+      member.set_loop_count(nodes[index]->loop_count);
+      member.set_incarnation(nodes[index]->incarnation);
       member.set_process_id(status->process_id());
       member.set_disk_id(status->disk_id());
     }
@@ -144,13 +163,15 @@ Task<std::optional<proto::QuorumState>> GenerationPlanner::finish_replacement(
 
 Task<std::optional<proto::QuorumState>> GenerationPlanner::start_from_shards(
     const proto::QuorumState& state, Timestamp disk_ceiling) {
-  const std::optional<Timestamp> shard_ceiling = co_await options_.fetch_shard_ceiling();
+  if (state.has_generation() && state.shard_recovery_generation() != state.successor().number()) {
+    proto::QuorumState fenced_state = state;
+    fenced_state.set_shard_recovery_generation(state.successor().number());
+    co_return fenced_state;
+  }
+  const std::optional<Timestamp> shard_ceiling = co_await fetch_shard_ceiling_();
   if (!shard_ceiling) co_return std::nullopt;
   const Timestamp start = std::max(disk_ceiling, *shard_ceiling + 1);
-  proto::QuorumState next_state = start_successor(state, {start, start});
-  next_state.set_shard_recovery_generation(next_state.generation().number());
-  next_state.set_shard_recovery_timestamp(next_state.start_timestamp());
-  co_return next_state;
+  co_return start_successor(state, {start, start});
 }
 
 }  // namespace tessera

@@ -11,20 +11,16 @@
 
 namespace tessera {
 
-struct GenerationPlannerOptions {
-  // The loop on which each node runs its QuorumMember.
-  uint32_t member_loop_index = kMonitorLoopIndex;
-  // Asks the primaries of all shards, and returns their highest timestamp ceiling, or nullopt
-  // unless every shard is served.
-  std::function<Task<std::optional<Timestamp>>()> fetch_shard_ceiling;
-};
+// Returns the highest timestamp that any shard has served or stored before its primary had the
+// planner's `state`, or nullopt unless every shard is served.
+using ShardCeilingFetcher = std::function<Task<std::optional<Timestamp>>()>;
 
 // The controller's part of the timestamp quorum: it names and starts the generations. It keeps no
 // state between calls, so any controller can continue the work of another.
 class GenerationPlanner {
  public:
-  GenerationPlanner(RpcNode& rpc_node, GenerationPlannerOptions options)
-      : rpc_node_(rpc_node), options_(std::move(options)) {}
+  GenerationPlanner(RpcNode& rpc_node, ShardCeilingFetcher fetch_shard_ceiling)
+      : rpc_node_(rpc_node), fetch_shard_ceiling_(std::move(fetch_shard_ceiling)) {}
 
   // Returns the record that should follow `state`, or nullopt if there is none yet. `state` must
   // be durable. The caller stores the result on the condition that the record is still `state`,
@@ -56,12 +52,13 @@ class GenerationPlanner {
                                                          const std::vector<MemberProbe>& probes);
   Task<std::optional<proto::QuorumState>> finish_replacement(
       const proto::QuorumState& state, const std::vector<MemberProbe>& probes);
-  // Starts the successor above `disk_ceiling` and the ceilings of all shards.
+  // Returns the record with the fence, or if that is stored, starts the successor above
+  // `disk_ceiling` and the ceilings of all shards.
   Task<std::optional<proto::QuorumState>> start_from_shards(const proto::QuorumState& state,
                                                             Timestamp disk_ceiling);
 
   RpcNode& rpc_node_;
-  const GenerationPlannerOptions options_;
+  const ShardCeilingFetcher fetch_shard_ceiling_;
 };
 
 }  // namespace tessera

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string_view>
 #include <tuple>
+#include <utility>
 
 #include "metadata/quorum/quorum_values.h"
 
@@ -32,25 +33,28 @@ ptrdiff_t count_domain_survivors(QuorumNodes members, DomainGetter get_domain) {
 }
 
 // A higher score is better.
-auto compute_quorum_score(QuorumNodes live_members, size_t generation_size) {
-  const auto majority = static_cast<ptrdiff_t>(get_quorum_majority(generation_size));
-  return std::tuple(std::ssize(live_members) - majority,
-                    std::ranges::count(live_members, false, &NodeInfo::is_draining),
-                    std::ranges::count(live_members, NodeRole::kWorker, &NodeInfo::role),
-                    count_domain_survivors(live_members, get_node_zone),
-                    count_domain_survivors(live_members, get_node_host));
+auto compute_quorum_score(QuorumNodes members) {
+  const auto majority = static_cast<ptrdiff_t>(get_quorum_majority(members.size()));
+  const ptrdiff_t zone_survivor_count = count_domain_survivors(members, get_node_zone);
+  const ptrdiff_t host_survivor_count = count_domain_survivors(members, get_node_host);
+  return std::tuple(zone_survivor_count >= majority, host_survivor_count >= majority,
+                    members.size(), std::ranges::count(members, false, &NodeInfo::is_draining),
+                    std::ranges::count(members, NodeRole::kWorker, &NodeInfo::role),
+                    zone_survivor_count, host_survivor_count);
 }
 
-}  // namespace
-
-std::vector<const NodeInfo*> select_quorum_members(std::vector<const NodeInfo*> candidates,
-                                                   QuorumNodes current_members) {
-  size_t member_count = std::min(candidates.size(), kMaxQuorumSize);
-  if (member_count != 0 && member_count % 2 == 0) --member_count;
+// Returns no members if `candidates` are too few.
+std::vector<const NodeInfo*> select_members_of_size(std::vector<const NodeInfo*> candidates,
+                                                    QuorumNodes current_members,
+                                                    size_t member_count) {
+  const auto is_coordinator = [](const NodeInfo* node) { return node->role != NodeRole::kWorker; };
   std::vector<const NodeInfo*> members;
   while (members.size() < member_count) {
+    if (std::cmp_equal(std::ranges::count_if(members, is_coordinator), member_count / 2))
+      std::erase_if(candidates, is_coordinator);
+    if (candidates.empty()) return {};
     const auto best = std::ranges::min_element(candidates, {}, [&](const NodeInfo* node) {
-      return std::tuple(node->is_draining, node->role != NodeRole::kWorker,
+      return std::tuple(node->is_draining, is_coordinator(node),
                         count_in_domain(members, node, get_node_zone),
                         count_in_domain(members, node, get_node_host), node->is_suspected,
                         std::ranges::count(current_members, node) == 0, node->id);
@@ -61,10 +65,20 @@ std::vector<const NodeInfo*> select_quorum_members(std::vector<const NodeInfo*> 
   return members;
 }
 
-bool is_better_quorum(QuorumNodes selected_members, QuorumNodes live_members,
-                      size_t generation_size) {
-  return compute_quorum_score(selected_members, selected_members.size()) >
-         compute_quorum_score(live_members, generation_size);
+}  // namespace
+
+std::vector<const NodeInfo*> select_quorum_members(const std::vector<const NodeInfo*>& candidates,
+                                                   QuorumNodes current_members) {
+  std::vector<const NodeInfo*> best_members;
+  for (size_t member_count = 1; member_count <= kMaxQuorumSize; member_count += 2) {
+    auto members = select_members_of_size(candidates, current_members, member_count);
+    if (is_better_quorum(members, best_members)) best_members = std::move(members);
+  }
+  return best_members;
+}
+
+bool is_better_quorum(QuorumNodes first, QuorumNodes second) {
+  return compute_quorum_score(first) > compute_quorum_score(second);
 }
 
 }  // namespace tessera

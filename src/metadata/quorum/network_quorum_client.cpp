@@ -6,6 +6,7 @@
 #include "metadata/quorum/median_clock.h"
 #include "metadata/quorum/quorum.pb.h"
 #include "metadata/quorum/quorum_client.h"
+#include "metadata/quorum/quorum_member.h"
 #include "metadata/quorum/seal_counter.h"
 #include "rpc/rpc_node.h"
 
@@ -16,6 +17,9 @@ constexpr Duration kMinRoundInterval = 20us;
 // The bounds of the time after which a round is repeated, since its messages can be lost.
 constexpr Duration kMinRoundRetryDelay = 2ms;
 constexpr Duration kMaxRoundRetryDelay = 100ms;
+// A round asks all members if none has for this long. The rounds in between ask only the majority
+// that answered it first.
+constexpr Duration kFullRoundInterval = 10ms;
 constexpr Duration kShortestRoundLifetime = 1s;
 constexpr Duration kSealRetryDelay = 50ms;
 constexpr Duration kSealCallTimeout = 1s;
@@ -34,12 +38,15 @@ class NetworkQuorumClient final : public QuorumClient {
 
  private:
   static constexpr size_t kRoundSlotCount = 256;
+  using MemberSet = std::bitset<kMaxQuorumSize>;
 
   struct Round {
     RoundNumber number = 0;
     uint64_t generation_number = 0;
     TimePoint send_time;
-    std::bitset<kMaxQuorumSize> responders;
+    bool has_clock_estimate = false;
+    MemberSet recipients;
+    MemberSet responders;
     QuorumValues highest_values;
     QuorumValues lowest_values;
     Duration min_interval{};
@@ -52,11 +59,16 @@ class NetworkQuorumClient final : public QuorumClient {
   };
 
   void propose_values(const QuorumValues& values, RoundPriority priority) override;
+  // Stops relying on the generations before a recovery from the shards, and tells all callers so.
+  void apply_fence(const proto::QuorumState& state);
   Slot& get_slot(RoundNumber number) { return slots_[number % kRoundSlotCount]; }
   // Returns TimePoint::max() if nothing waits for a round.
   [[nodiscard]] TimePoint compute_send_time() const;
   void schedule_round();
   void send_round_if_due();
+  [[nodiscard]] Duration get_round_interval() const;
+  [[nodiscard]] Duration get_retry_delay() const;
+  MemberSet select_recipients(TimePoint now);
   void send_round();
   void handle_reply(const proto::QuorumRoundReply& reply);
   void finish_round(const Round& round, TimePoint now);
@@ -69,6 +81,11 @@ class NetworkQuorumClient final : public QuorumClient {
   proto::QuorumState state_;
   // Parallel to the members of `state_`.
   std::vector<RpcPeer*> peers_;
+  // Selects one loop of each member.
+  const uint64_t loop_selector_ = loop_.generate_random();
+  // The majority that has ended the last round that asked all members.
+  MemberSet fastest_members_;
+  TimePoint next_full_round_time_;
   // Set once a member of this generation has shown its seal.
   std::optional<SealCounter> seals_;
   TimePoint next_seal_time_;
@@ -99,21 +116,31 @@ NetworkQuorumClient::NetworkQuorumClient(RpcNode& rpc_node)
     : QuorumClient(rpc_node.get_loop()), rpc_node_(rpc_node) {
   rpc_node.register_handler<proto::QuorumRoundReply>(
       [this](const proto::QuorumRoundReply& reply, RpcCaller /*caller*/) { handle_reply(reply); });
+  rpc_node.register_handler<proto::QuorumState>(
+      [this](const proto::QuorumState& state, RpcCaller /*caller*/) { set_state(state); });
+}
+
+void NetworkQuorumClient::apply_fence(const proto::QuorumState& state) {
+  recovery_generation_number_ = state.shard_recovery_generation();
+  // Such a start covers only the timestamps that the shards know of.
+  stable_values_.lower_to(get_start_values(state));
+  rpc_node_.set_greeting(state);
 }
 
 void NetworkQuorumClient::set_state(const proto::QuorumState& state) {
-  if (state.generation().number() <= get_generation_number()) return;
-  if (state.shard_recovery_generation() > get_generation_number()) {
-    // Such a start covers only the timestamps that the shards know of.
-    stable_values_.lower_to({state.shard_recovery_timestamp(), state.shard_recovery_timestamp()});
+  if (state.shard_recovery_generation() > recovery_generation_number_) {
+    apply_fence(state);
+    schedule_round();
   }
+  if (state.generation().number() <= get_generation_number()) return;
   state_ = state;
   generation_number_ = state.generation().number();
   known_values_.raise_to(get_start_values(state));
   seals_.reset();
   peers_.clear();
   for (const proto::QuorumProcess& member : state.generation().members())
-    peers_.push_back(&rpc_node_.get_peer(member.address(), member.loop_index()));
+    peers_.push_back(&rpc_node_.get_peer(member.address(), loop_selector_ % member.loop_count()));
+  fastest_members_.reset();
   median_clock_.reset_members(peers_.size());
   progress_time_ = loop_.get_time();
   // The rounds in flight no longer count.
@@ -155,13 +182,20 @@ Timestamp NetworkQuorumClient::compute_hint() const {
   return std::max(base + margin, awaited_values_.timestamp);
 }
 
+Duration NetworkQuorumClient::get_round_interval() const {
+  return std::max({shortest_round_ / 2, load_interval_, kMinRoundInterval});
+}
+
+Duration NetworkQuorumClient::get_retry_delay() const {
+  return std::max(get_round_interval() * 8, kMinRoundRetryDelay);
+}
+
 TimePoint NetworkQuorumClient::compute_send_time() const {
   const bool is_waiting =
       requested_round_ > finished_round_ || !stable_values_.is_at_least(awaited_values_);
   if (!is_waiting || peers_.empty()) return TimePoint::max();
   if (is_urgent_ || next_round_ == 1) return TimePoint::min();
-  Duration interval = std::max({shortest_round_ / 2, load_interval_, kMinRoundInterval});
-  if (requested_round_ != next_round_) interval = std::max(interval * 8, kMinRoundRetryDelay);
+  Duration interval = requested_round_ == next_round_ ? get_round_interval() : get_retry_delay();
   // The backoff limits the rounds in flight while no majority replies.
   if (finished_round_ + 1 != next_round_)
     interval = std::max(interval, (last_send_time_ - progress_time_) / 4);
@@ -194,30 +228,51 @@ void NetworkQuorumClient::send_round_if_due() {
   schedule_round();
 }
 
+NetworkQuorumClient::MemberSet NetworkQuorumClient::select_recipients(TimePoint now) {
+  if (now < next_full_round_time_ && now - progress_time_ < get_retry_delay() && !is_urgent_ &&
+      fastest_members_.any()) {
+    return fastest_members_;
+  }
+  next_full_round_time_ = now + kFullRoundInterval;
+  return MemberSet().set();
+}
+
 void NetworkQuorumClient::send_round() {
   const TimePoint now = loop_.get_time();
   if (finished_round_ + 1 == next_round_) progress_time_ = now;
   last_send_time_ = now;
+  const Timestamp wall_time = median_clock_.estimate_wall_time(now);
   last_proposal_.raise_to(known_values_);
   last_proposal_.raise_to(awaited_values_);
-  last_proposal_.raise_to({.timestamp = median_clock_.estimate_wall_time(now)});
+  last_proposal_.raise_to({.timestamp = wall_time});
   const RoundNumber number = next_round_++;
+  const MemberSet recipients = select_recipients(now);
+  const bool is_urgent = std::exchange(is_urgent_, false);
   get_slot(number).round = {.number = number,
                             .generation_number = get_generation_number(),
                             .send_time = now,
+                            .has_clock_estimate = wall_time != 0,
+                            .recipients = recipients,
                             .lowest_values = {kMaxTimestamp, kMaxTimestamp}};
   proto::QuorumRoundRequest request;
   request.set_generation_number(get_generation_number());
   request.set_round_number(number);
   last_proposal_.write_message(request);
+  proto::QuorumRoundReply local_reply;
+  bool has_local_reply = false;
   for (int index = 0; index < state_.generation().members_size(); ++index) {
-    if (peers_[index]->get_queued_byte_count() > kMaxMemberBacklogBytes) continue;
+    if (!recipients[index]) continue;
     request.set_member_index(index);
     request.set_process_id(state_.generation().members(index).process_id());
-    if (is_urgent_) loop_.expedite_next_message();
-    peers_[index]->send_message(request);
+    if (local_member_ != nullptr && request.process_id() == local_member_->get_process_id() &&
+        local_member_->try_answer_round(loop_, request, local_reply)) {
+      has_local_reply = true;
+    } else if (peers_[index]->get_queued_byte_count() <= kMaxMemberBacklogBytes) {
+      if (is_urgent) loop_.expedite_next_message();
+      peers_[index]->send_message(request);
+    }
   }
-  is_urgent_ = false;
+  if (has_local_reply) handle_reply(local_reply);
 }
 
 void NetworkQuorumClient::handle_reply(const proto::QuorumRoundReply& reply) {
@@ -232,13 +287,19 @@ void NetworkQuorumClient::handle_reply(const proto::QuorumRoundReply& reply) {
   }
   const TimePoint now = loop_.get_time();
   median_clock_.add_sample(reply.member_index(), reply.wall_time(), round.send_time, now);
-  if (round.number <= finished_round_) return;
+  if (round.number <= finished_round_ || round.generation_number < recovery_generation_number_)
+    return;
   const auto values = QuorumValues::read_message(reply);
   round.responders.set(reply.member_index());
   round.highest_values.raise_to(values);
   round.lowest_values.lower_to(values);
   round.min_interval = std::max(round.min_interval, Duration(reply.min_interval_ns()));
-  if (round.responders.count() >= get_quorum_majority(peers_.size())) finish_round(round, now);
+  if (round.responders.count() < get_quorum_majority(peers_.size())) return;
+  if (round.recipients.all()) fastest_members_ = round.responders;
+  // A higher bound is safe. After idle time, the members' values are far behind their wall clocks.
+  if (!round.has_clock_estimate)
+    round.highest_values.raise_to({.timestamp = median_clock_.estimate_wall_time(now)});
+  finish_round(round, now);
 }
 
 void NetworkQuorumClient::finish_round(const Round& round, TimePoint now) {

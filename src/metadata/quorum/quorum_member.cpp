@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMaxDeferredRequestCount = 4096;
 constexpr Duration kCeilingRetryDelay = 1s;
 constexpr Duration kMemberLoadWindow = 100ms;
-// The request rate at which a member lengthens its clients' interval, as the time per request.
+// The request rate at which a loop lengthens its clients' interval, as the time per request.
 constexpr Duration kMinTimePerRequest = 10us;
 constexpr Duration kMaxLoadInterval = 5ms;
 
@@ -22,54 +22,68 @@ Timestamp add_ceiling_lead(Timestamp timestamp, Duration lead) {
 
 }  // namespace
 
-QuorumMember::QuorumMember(RpcNode& rpc_node, FileSystem* file_system)
-    : rpc_node_(rpc_node),
-      loop_(rpc_node.get_loop()),
+QuorumMember::QuorumMember(Runtime& runtime, RpcServer& rpc_server, FileSystem* file_system)
+    : loop_(runtime.get_monitor_loop()),
       file_system_(file_system),
-      process_id_(loop_.generate_random() | 1),
-      load_window_start_(loop_.get_time()) {
-  rpc_node.register_handler<proto::QuorumRoundRequest>(
-      [this](const proto::QuorumRoundRequest& request, RpcCaller caller) {
-        record_request();
-        handle_round(request, caller.connection_id);
-      });
-  rpc_node.register_handler<proto::QuorumStatusRequest>(
-      [this](const proto::QuorumStatusRequest& request, RpcCaller caller) {
-        handle_status(request, caller);
-      });
+      process_id_(loop_.generate_random() | 1) {
+  add_endpoint(rpc_server.get_monitor_node());
+  for (size_t index = 0; index < runtime.get_loop_count(); ++index)
+    add_endpoint(rpc_server.get_node(index));
   loop_.spawn_task(run_ceiling_writer());
 }
 
-void QuorumMember::handle_round(const proto::QuorumRoundRequest& request,
+void QuorumMember::add_endpoint(RpcNode& rpc_node) {
+  Endpoint& endpoint = endpoints_.emplace_back(Endpoint{rpc_node, loop_.get_time()});
+  rpc_node.register_handler<proto::QuorumRoundRequest>(
+      [this, &endpoint](const proto::QuorumRoundRequest& request, RpcCaller caller) {
+        endpoint.record_request();
+        handle_round(endpoint, request, caller.connection_id);
+      });
+  rpc_node.register_handler<proto::QuorumStatusRequest>(
+      [this, &rpc_node](const proto::QuorumStatusRequest& request, RpcCaller caller) {
+        handle_status(rpc_node, request, caller);
+      });
+}
+
+bool QuorumMember::try_answer_round(EventLoop& loop, const proto::QuorumRoundRequest& request,
+                                    proto::QuorumRoundReply& reply) {
+  const auto proposal = QuorumValues::read_message(request);
+  {
+    const std::lock_guard lock(mutex_);
+    if (request.generation_number() <= seal_.generation().number()) {
+      *reply.mutable_seal() = seal_;
+      return true;
+    }
+    extend_ceiling(proposal.get_maximum());
+    if (proposal.get_maximum() > durable_.ceiling) return false;
+    values_.raise_to(proposal);
+    values_.write_message(reply);
+  }
+  reply.set_round_number(request.round_number());
+  reply.set_member_index(request.member_index());
+  reply.set_wall_time(loop.get_wall_time());
+  return true;
+}
+
+void QuorumMember::handle_round(Endpoint& endpoint, const proto::QuorumRoundRequest& request,
                                 ConnectionId connection_id) {
   // The request is for an earlier process, whose values and seal this one lacks.
   if (request.process_id() != process_id_) return;
   proto::QuorumRoundReply reply;
-  if (request.generation_number() <= seal_.generation().number()) {
-    *reply.mutable_seal() = seal_;
-    rpc_node_.send_to_connection(connection_id, reply);
-    return;
+  if (try_answer_round(endpoint.rpc_node.get_loop(), request, reply)) {
+    reply.set_min_interval_ns(static_cast<uint32_t>(endpoint.min_interval.count()));
+    endpoint.rpc_node.send_to_connection(connection_id, reply);
+  } else if (endpoint.deferred_requests.size() < kMaxDeferredRequestCount) {
+    endpoint.deferred_requests.emplace_back(request, connection_id);
   }
-  const auto proposal = QuorumValues::read_message(request);
-  extend_ceiling(proposal.get_maximum());
-  if (proposal.get_maximum() > durable_.ceiling) {
-    if (deferred_requests_.size() < kMaxDeferredRequestCount)
-      deferred_requests_.emplace_back(request, connection_id);
-    return;
-  }
-  values_.raise_to(proposal);
-  values_.write_message(reply);
-  reply.set_round_number(request.round_number());
-  reply.set_member_index(request.member_index());
-  reply.set_wall_time(loop_.get_wall_time());
-  reply.set_min_interval_ns(static_cast<uint32_t>(min_interval_.count()));
-  rpc_node_.send_to_connection(connection_id, reply);
 }
 
-void QuorumMember::handle_status(const proto::QuorumStatusRequest& request, RpcCaller caller) {
+void QuorumMember::handle_status(RpcNode& rpc_node, const proto::QuorumStatusRequest& request,
+                                 RpcCaller caller) {
+  const std::lock_guard lock(mutex_);
   if (durable_.disk_id == 0) {
-    rpc_node_.send_error(caller, SqlError(SqlState::kConnectionFailure,
-                                          "the quorum ceiling file has not been synced"));
+    rpc_node.send_error(caller, SqlError(SqlState::kConnectionFailure,
+                                         "the quorum ceiling file has not been synced"));
     return;
   }
   const proto::QuorumGeneration& generation = request.seal().generation();
@@ -86,21 +100,21 @@ void QuorumMember::handle_status(const proto::QuorumStatusRequest& request, RpcC
   response.set_disk_ceiling(durable_.ceiling);
   values_.write_message(response);
   if (seal_.has_successor()) *response.mutable_seal() = seal_;
-  rpc_node_.send_response(caller, response);
+  rpc_node.send_response(caller, response);
 }
 
-void QuorumMember::record_request() {
-  ++load_window_request_count_;
-  const TimePoint now = loop_.get_time();
-  const Duration window = now - load_window_start_;
+void QuorumMember::Endpoint::record_request() {
+  ++load_window_request_count;
+  const TimePoint now = rpc_node.get_loop().get_time();
+  const Duration window = now - load_window_start;
   if (window < kMemberLoadWindow) return;
-  const double load = static_cast<double>(load_window_request_count_) *
+  const double load = static_cast<double>(load_window_request_count) *
                       (std::chrono::duration<double, std::nano>(kMinTimePerRequest) / window);
-  min_interval_ = std::min(
-      std::chrono::duration_cast<Duration>(std::max(min_interval_, kMinTimePerRequest) * load),
+  min_interval = std::min(
+      std::chrono::duration_cast<Duration>(std::max(min_interval, kMinTimePerRequest) * load),
       kMaxLoadInterval);
-  load_window_start_ = now;
-  load_window_request_count_ = 0;
+  load_window_start = now;
+  load_window_request_count = 0;
 }
 
 void QuorumMember::extend_ceiling(Timestamp timestamp) {
@@ -109,41 +123,55 @@ void QuorumMember::extend_ceiling(Timestamp timestamp) {
     return;
   }
   target_ceiling_ = add_ceiling_lead(timestamp, kQuorumCeilingLead);
-  target_changes_.notify_all();
+  loop_.post_callback([this] { target_changes_.notify_all(); });
+}
+
+std::optional<CeilingRecord> QuorumMember::find_pending_record() {
+  const std::lock_guard lock(mutex_);
+  if (durable_.disk_id != 0 && target_ceiling_ <= durable_.ceiling) return std::nullopt;
+  return CeilingRecord{durable_.disk_id, target_ceiling_};
 }
 
 Task<> QuorumMember::run_ceiling_writer() {
   while (true) {
-    while (durable_.disk_id != 0 && target_ceiling_ <= durable_.ceiling)
+    const std::optional<CeilingRecord> record = find_pending_record();
+    if (!record) {
       co_await target_changes_.wait_for_notification(loop_);
+      continue;
+    }
     bool has_failed = false;
     try {
-      co_await write_ceiling();
+      co_await write_ceiling(*record);
     } catch (const std::system_error& error) {
       // The next attempt writes the whole record again, so it does not rely on the failed sync.
       spdlog::warn("cannot write the quorum ceiling file: {}", error.what());
       has_failed = true;
     }
     if (has_failed) co_await loop_.sleep_for(kCeilingRetryDelay);
-    for (const auto& [request, connection_id] : std::exchange(deferred_requests_, {}))
-      handle_round(request, connection_id);
+    for (Endpoint& endpoint : endpoints_) {
+      endpoint.rpc_node.get_loop().post_callback([this, &endpoint] {
+        for (const auto& [request, connection_id] : std::exchange(endpoint.deferred_requests, {}))
+          handle_round(endpoint, request, connection_id);
+      });
+    }
   }
 }
 
-Task<> QuorumMember::write_ceiling() {
-  CeilingRecord record = durable_;
+Task<> QuorumMember::write_ceiling(CeilingRecord record) {
   const bool is_first_write = record.disk_id == 0;
   if (is_first_write && file_system_ != nullptr) {
-    // The earlier process can have left this record unsynced, so it is written again.
+    // The earlier process can have left its record unsynced, so that is written again.
+    CeilingRecord stored;
     co_await loop_.run_blocking(BlockingPool::kLog,
-                                [&] { record = read_ceiling_file(*file_system_); });
+                                [&] { stored = read_ceiling_file(*file_system_); });
+    record = {stored.disk_id, std::max(stored.ceiling, record.ceiling)};
   }
   if (record.disk_id == 0) record.disk_id = loop_.generate_random() | 1;
-  record.ceiling = std::max(record.ceiling, target_ceiling_);
   if (file_system_ != nullptr) {
     co_await loop_.run_blocking(BlockingPool::kLog,
                                 [&] { write_ceiling_file(*file_system_, record, is_first_write); });
   }
+  const std::lock_guard lock(mutex_);
   durable_ = record;
 }
 

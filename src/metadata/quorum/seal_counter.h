@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <tuple>
 #include <utility>
 
 #include "metadata/quorum/quorum.pb.h"
@@ -10,6 +11,16 @@ namespace tessera {
 
 inline QuorumValues get_start_values(const proto::QuorumState& state) {
   return {state.start_timestamp(), state.start_catalog_timestamp()};
+}
+
+// Returns whether `first` is a later record than `second`.
+inline bool is_later_quorum_state(const proto::QuorumState& first,
+                                  const proto::QuorumState& second) {
+  const auto get_order = [](const proto::QuorumState& state) {
+    return std::tuple(state.generation().number(), state.has_successor(),
+                      state.shard_recovery_generation());
+  };
+  return get_order(first) > get_order(second);
 }
 
 // Returns the state in which the successor of `seal` is the generation. Its start values include

@@ -13,10 +13,11 @@ namespace {
 
 constexpr Duration kPlanningInterval = 100ms;
 
-RpcNode& start_rpc_node(SimulatedProcess& process) {
-  return process.own_object(create_rpc_server(process, process.get_name() + ":1", "test"))
-      .get_node(0);
+RpcServer& start_rpc_server(SimulatedProcess& process) {
+  return process.own_object(create_rpc_server(process, process.get_name() + ":1", "test"));
 }
+
+RpcNode& start_rpc_node(SimulatedProcess& process) { return start_rpc_server(process).get_node(0); }
 
 }  // namespace
 
@@ -31,7 +32,8 @@ QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count) : simul
                                      .is_alive = true};
     workers.push_back(&simulator.add_process(name));
     workers.back()->start_role([](SimulatedProcess& process) {
-      return std::make_unique<QuorumMember>(start_rpc_node(process), &process.get_file_system());
+      return std::make_unique<QuorumMember>(process, start_rpc_server(process),
+                                            &process.get_file_system());
     });
   }
   for (size_t index = 0; index < kClientCount; ++index) {
@@ -41,10 +43,6 @@ QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count) : simul
       RpcNode& rpc_node = start_rpc_node(process);
       auto quorum = create_quorum_client(rpc_node);
       client.quorum = quorum.get();
-      rpc_node.register_handler<proto::QuorumState>(
-          [&client](const proto::QuorumState& record, RpcCaller) {
-            client.quorum->set_state(record);
-          });
       return quorum;
     });
   }
@@ -62,9 +60,7 @@ QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count) : simul
 
 Task<> QuorumTestCluster::run_controller(RpcNode& rpc_node) {
   EventLoop& loop = rpc_node.get_loop();
-  GenerationPlanner planner(rpc_node, {.member_loop_index = 0, .fetch_shard_ceiling = [this] {
-                                         return fetch_shard_ceiling();
-                                       }});
+  GenerationPlanner planner(rpc_node, [this] { return fetch_shard_ceiling(); });
   while (true) {
     const proto::QuorumState stored_state = state;
     const ClusterMap stored_map = map;

@@ -74,6 +74,7 @@ class ScriptedRpcNode final : public RpcNode {
   EventLoop& get_loop() override { return loop_; }
 
  private:
+  void set_raw_greeting(MethodId /*method_id*/, std::unique_ptr<RpcMessage> /*message*/) override {}
   void register_raw(MethodId /*method_id*/,
                     absl::AnyInvocable<bool(std::string_view, RpcCaller)> /*handler*/) override {}
   void send_raw_to_connection(ConnectionId /*connection_id*/, MethodId /*method_id*/,
