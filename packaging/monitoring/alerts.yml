@@ -8,6 +8,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards accept no writes. Run `tessera admin wait --timeout 5`."
+      - alert: TesseraTimestampQuorumLost
+        expr: tessera_quorum_members > 0 and 2 * tessera_live_quorum_members < tessera_quorum_members
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No statement runs without the timestamp quorum. Run `tessera admin wait --timeout 5`.
       - alert: TesseraNoLeadingController
         expr: absent(tessera_controller_is_leader == 1)
         for: 1m

@@ -65,7 +65,7 @@ std::string describe_unavailability(const std::optional<proto::ClusterStatusResp
   if (!status.has_value()) return "no controller is the leader";
   if (status->shard_count() == 0) return "the shards have not been placed";
   if (status->serving_shard_count() == status->shard_count() &&
-      status->unconfirmed_shard_count() == 0) {
+      status->unconfirmed_shard_count() == 0 && !status->lacks_timestamp_quorum()) {
     return "";
   }
   return describe_shards(*status);
@@ -80,6 +80,10 @@ std::string describe_shards(const proto::ClusterStatusResponse& status) {
     description += fmt::format(" until these workers return or are abandoned: {}",
                                fmt::join(status.awaited_workers(), ", "));
   }
+  if (!status.lacks_timestamp_quorum()) return description;
+  description += "; no statement runs until the timestamp quorum has a majority";
+  if (!status.dead_quorum_members().empty())
+    description += fmt::format(" (down: {})", fmt::join(status.dead_quorum_members(), ", "));
   return description;
 }
 

@@ -17,13 +17,14 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
         is_complete
       FROM tessera_throughput ORDER BY started_at)"},
     {"nodes", R"(
-      SELECT name, role, address, zone, is_alive, is_draining, is_suspected, is_abandoned
+      SELECT name, role, address, zone, is_alive, is_draining, is_suspected, is_abandoned,
+        is_quorum_member
       FROM tessera_nodes ORDER BY role, length(name), name)"},
     // Only a leading controller updates is_alive.
     {"probed_nodes", R"(
       SELECT name, role, address, zone, is_responding AND NOT is_abandoned AS is_alive, is_draining,
         is_suspected, is_abandoned, is_alive AND NOT is_responding AS is_unreachable,
-        is_responding AND NOT is_alive AND NOT is_abandoned AS is_unconfirmed
+        is_responding AND NOT is_alive AND NOT is_abandoned AS is_unconfirmed, is_quorum_member
       FROM tessera_nodes JOIN tessera_node_probes USING (node_id)
       ORDER BY role, length(name), name)"},
     {"control_nodes", R"(

@@ -195,6 +195,7 @@ class Controller::Service {
       status = monitor_.build_status(state_);
       status.set_concentrated_shard_count(count_concentrated_shards(state_, monitor_));
       write_cluster_versions(state_, status);
+      write_quorum_status(state_, status);
     }
     write_version_range(options_.supported_versions, status);
     return status;

@@ -40,6 +40,23 @@ bool is_live_quorum_member(const ClusterState& state, const proto::QuorumProcess
          node->second.incarnation() == member.incarnation();
 }
 
+void write_quorum_status(const ClusterState& state, proto::ClusterStatusResponse& status) {
+  const auto& members = state.quorum.generation().members();
+  size_t live_count = 0;
+  for (const proto::QuorumProcess& member : members) {
+    const auto node = state.nodes.find(member.node_id());
+    if (node == state.nodes.end()) continue;
+    if (is_live_quorum_member(state, member)) {
+      ++live_count;
+    } else if (!node->second.is_alive()) {
+      status.add_dead_quorum_members(node->second.name());
+    } else if (std::ranges::count(status.lagging_nodes(), node->second.name()) == 0) {
+      status.add_lagging_nodes(node->second.name());
+    }
+  }
+  status.set_lacks_timestamp_quorum(live_count < get_quorum_majority(members.size()));
+}
+
 bool is_quorum_handover_pending(const ClusterState& state, const NodeMonitor& monitor,
                                 NodeId worker_id) {
   const auto& members = state.quorum.generation().members();

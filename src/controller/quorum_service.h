@@ -6,11 +6,14 @@
 #include "controller/state_change.h"
 #include "metadata/quorum/generation_planner.h"
 #include "metadata/quorum/quorum_client.h"
+#include "runtime/wait_queue.h"
 
 namespace tessera {
 
 // Returns whether the process of `member` is still that of a live node.
 bool is_live_quorum_member(const ClusterState& state, const proto::QuorumProcess& member);
+// Also adds the restarted members, which await the next generation, to the lagging nodes.
+void write_quorum_status(const ClusterState& state, proto::ClusterStatusResponse& status);
 // Returns whether the exit of `worker_id` should wait for the next generation, because it would
 // leave this one without a majority.
 bool is_quorum_handover_pending(const ClusterState& state, const NodeMonitor& monitor,

@@ -54,7 +54,8 @@ export function findUnavailabilityReason(shard) {
 function renderLabels(sectionId, nodes) {
   patchChildren(getElement(sectionId).querySelector(".content"), ...nodes.map((node) => {
     const state = getNodeState(node);
-    const title = `${node.role} at ${node.address}${node.zone ? ` in zone ${node.zone}` : ""}`;
+    const title = `${node.role} at ${node.address}${node.zone ? ` in zone ${node.zone}` : ""}` +
+      (node.is_quorum_member ? ", member of the timestamp quorum" : "");
     const name = node.name ?? title;
     return createElement("span", { key: name, className: `node ${state}`, title },
       state === "" ? name : `${name}: ${state}`);
@@ -68,7 +69,9 @@ export function renderNodes(nodes) {
     new Set(workers.filter((node) => node.is_abandoned).map((node) => node.name));
   unconfirmedWorkerNames =
     new Set(workers.filter((node) => node.is_unconfirmed).map((node) => node.name));
-  setSummary("nodes", `${countAlive(nodes)} of ${nodes.length} alive`);
+  const members = nodes.filter((node) => node.is_quorum_member);
+  setSummary("nodes", `${countAlive(nodes)} of ${nodes.length} alive; ` +
+    `timestamp quorum: ${countAlive(members)} of ${members.length}`);
   const hasDeadCoordinator = nodes.some((node) => node.role === "coordinator" && !node.is_alive);
   setOmission("statements", hasDeadCoordinator ? "a coordinator is down" : "");
   renderLabels("nodes", [...nodes.filter((node) => !isHealthy(node)), ...nodes.filter(isHealthy)]);
