@@ -40,6 +40,9 @@ wait for all coordinators only moves that statement to their removal, and the co
 The primary could instead require contact with a majority of all workers. That would refuse B in a large cluster whose isolated side is small, but not with three workers, and
 not if the other side is the small one. It would also stop shards in A that have lost nothing, once half of the workers are down. So no rule refuses B and keeps REP-6.
 
+The [timestamp quorum](timestamp-quorum.md) is such a rule, with five members in place of all workers. It refuses B unless the isolated side has most members, which it
+always has with three workers.
+
 ## Stopped clocks
 
 A primary whose clocks have stopped, and which has received no message, is in the same state as one that was never paused. So it can refuse only if every read waits for a message

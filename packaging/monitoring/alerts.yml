@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: "{{ $value }} shards accept no writes. Run `tessera admin wait --timeout 5`."
       - alert: TesseraTimestampQuorumLost
-        expr: tessera_quorum_members > 0 and 2 * tessera_live_quorum_members < tessera_quorum_members
+        expr: max(tessera_quorum_lost) > 0
         for: 30s
         labels: {severity: critical}
         annotations:

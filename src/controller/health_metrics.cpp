@@ -30,6 +30,8 @@ void update_health_metrics(const ClusterState& state, const proto::ClusterStatus
             std::ranges::count_if(generation.members(), [&](const proto::QuorumProcess& member) {
               return is_live_quorum_member(state, member);
             }));
+  set_gauge("quorum_lost", "1 while the timestamp quorum has no live majority.",
+            status.lacks_timestamp_quorum() ? 1 : 0);
   set_gauge("cluster_version", "The cluster version.", status.cluster_version());
   set_gauge("upgraded_nodes", "Live workers and coordinators that support a higher version.",
             std::ranges::count_if(state.nodes, [&](const auto& entry) {

@@ -57,7 +57,8 @@ function renderLabels(sectionId, nodes) {
     const title = `${node.role} at ${node.address}${node.zone ? ` in zone ${node.zone}` : ""}` +
       (node.is_quorum_member ? ", member of the timestamp quorum" : "");
     const name = node.name ?? title;
-    return createElement("span", { key: name, className: `node ${state}`, title },
+    const className = `node ${state}${node.is_quorum_member ? " quorum-member" : ""}`;
+    return createElement("span", { key: name, className, title },
       state === "" ? name : `${name}: ${state}`);
   }));
 }
@@ -69,9 +70,7 @@ export function renderNodes(nodes) {
     new Set(workers.filter((node) => node.is_abandoned).map((node) => node.name));
   unconfirmedWorkerNames =
     new Set(workers.filter((node) => node.is_unconfirmed).map((node) => node.name));
-  const members = nodes.filter((node) => node.is_quorum_member);
-  setSummary("nodes", `${countAlive(nodes)} of ${nodes.length} alive; ` +
-    `timestamp quorum: ${countAlive(members)} of ${members.length}`);
+  setSummary("nodes", `${countAlive(nodes)} of ${nodes.length} alive`);
   const hasDeadCoordinator = nodes.some((node) => node.role === "coordinator" && !node.is_alive);
   setOmission("statements", hasDeadCoordinator ? "a coordinator is down" : "");
   renderLabels("nodes", [...nodes.filter((node) => !isHealthy(node)), ...nodes.filter(isHealthy)]);

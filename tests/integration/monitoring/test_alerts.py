@@ -15,6 +15,7 @@ DASHBOARD_PATH = RULES_PATH.with_name("dashboard.json")
 # For each alert: a series, a harmless value, one that must fire, and the minutes until it does.
 CASES = {
     "ShardsUnavailable": ("tessera_unavailable_shards", 0, 3, 1),
+    "TimestampQuorumLost": ("tessera_quorum_lost", 0, 1, 1),
     "NoLeadingController": ("tessera_controller_is_leader", 1, 0, 1),
     "DiskFull": ("tessera_disk_full", 0, 1, 0),
     "NodeDown": ('up{job="tessera"}', 1, 0, 2),

@@ -41,14 +41,21 @@ def test_block_images_without_witnesses_lose_commits(start_partitioned_cluster):
     check_row_or_refusal(cluster.open_session())
 
 
-@known_bug
-def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster):
+@pytest.mark.parametrize("worker_count", [
+    pytest.param(5, id="minority_of_quorum"),
+    pytest.param(3, id="majority_of_quorum", marks=known_bug),
+])
+def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster, worker_count):
     """P1, REP-7: two abandoned workers that run beside a coordinator confirm no commit."""
-    cluster = start_cluster_with_table(start_partitioned_cluster)
+    cluster = start_partitioned_cluster(workers=worker_count, shards=1, coordinators=1)
     session = cluster.open_session()
-    session.run_query("INSERT INTO items VALUES (1)")
-    isolate_nodes(cluster, [*LOST_WORKERS, "coordinator-1"])
-    for name in LOST_WORKERS:
+    session.run_query("CREATE TABLE items (id int); INSERT INTO items VALUES (1)")
+    assert cluster.wait_for_catch_up()
+    primary, replicas = session.run_query(
+        "SELECT primary_worker, replica_workers::text[] FROM tessera_shards")[0]
+    lost_workers = [primary, next(name for name in replicas if name != primary)]
+    isolate_nodes(cluster, [*lost_workers, "coordinator-1"])
+    for name in lost_workers:
         abandon_worker(cluster, name)
     result = session.try_query("INSERT INTO items VALUES (2)")
     check_promise(result.sqlstate is not None, "expected an error; got a commit")

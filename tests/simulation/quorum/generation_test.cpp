@@ -54,6 +54,62 @@ TEST(QuorumSelection, UsesCoordinatorsAndDrainingWorkersLast) {
   EXPECT_THAT(select_member_ids(nodes), ElementsAre(1, 2, 4));
 }
 
+TEST(QuorumSelection, WorkersAreAMajority) {
+  std::vector<NodeInfo> nodes;
+  for (NodeId id = 1; id <= 4; ++id) nodes.push_back({.id = id, .role = NodeRole::kCoordinator});
+  EXPECT_THAT(select_member_ids(nodes), ElementsAre());
+  nodes.push_back({.id = 5});
+  EXPECT_THAT(select_member_ids(nodes), ElementsAre(5));
+  nodes.push_back({.id = 6});
+  EXPECT_THAT(select_member_ids(nodes), ElementsAre(1, 5, 6));
+  nodes.push_back({.id = 7});
+  EXPECT_THAT(select_member_ids(nodes), ElementsAre(1, 2, 5, 6, 7));
+}
+
+TEST(QuorumSelection, ThreeMembersIfOneZoneOrMachineWouldHaveThreeOfFive) {
+  for (std::string NodeInfo::* domain : {&NodeInfo::zone, &NodeInfo::rpc_address}) {
+    std::vector<NodeInfo> nodes{{.id = 1}, {.id = 2}, {.id = 3}};
+    for (NodeInfo& node : nodes) node.*domain = std::to_string(node.id);
+    for (const NodeId id : {4, 5}) {
+      nodes.push_back({.id = id, .role = NodeRole::kCoordinator});
+      nodes.back().*domain = "1";
+    }
+    EXPECT_THAT(select_member_ids(nodes), ElementsAre(1, 2, 3));
+    nodes.back().*domain = "2";
+    EXPECT_THAT(select_member_ids(nodes), ElementsAre(1, 2, 3, 4, 5));
+  }
+}
+
+TEST(QuorumGeneration, FirstOneStartsAboveTheStoredData) {
+  const Timestamp stored_timestamp = kMaxTimestamp / 4;
+  QuorumTestCluster cluster(1, 3, stored_timestamp);
+  EXPECT_GT(cluster.fetch_bound(0).value().timestamp, stored_timestamp);
+}
+
+TEST(QuorumGeneration, ShrinksToOneMemberOnlyWithOneWorker) {
+  QuorumTestCluster cluster(1, 3);
+  cluster.workers[0]->crash_process();
+  EXPECT_FALSE(cluster.wait_for_generation(2));
+  cluster.get_node(0).is_abandoned = true;
+  cluster.map.nodes.erase(QuorumTestCluster::get_node_id(1));
+  ASSERT_TRUE(cluster.wait_for_generation(2));
+  EXPECT_THAT(list_member_ids(cluster), ElementsAre(3));
+}
+
+TEST(QuorumGeneration, RestoredRecordAdoptsTheMembersSeal) {
+  QuorumTestCluster cluster(1, 7);
+  const proto::QuorumState backup = cluster.state;
+  cluster.get_node(0).is_draining = true;
+  ASSERT_TRUE(cluster.wait_for_generation(2));
+  const std::vector<NodeId> member_ids = list_member_ids(cluster);
+  cluster.crash_controllers();
+  cluster.state = backup;
+  cluster.get_node(0).is_draining = false;
+  cluster.restart_controllers();
+  ASSERT_TRUE(cluster.wait_for_generation(2));
+  EXPECT_EQ(list_member_ids(cluster), member_ids);
+}
+
 TEST(QuorumGeneration, FailedMemberIsReplacedOnce) {
   QuorumTestCluster cluster(1, 7);
   EXPECT_THAT(list_member_ids(cluster), ElementsAre(1, 2, 3, 4, 5));
@@ -191,6 +247,58 @@ TEST(QuorumRecovery, LostMajorityIsReplacedOnceItIsAbandoned) {
   cluster.simulator.heal_partitions();
   ASSERT_TRUE(cluster.make_stable(0, values));
   EXPECT_EQ(cluster.fetch_bound(1), values);
+}
+
+// Client 0 is a coordinator that reaches no controller, and client 1 a worker that it calls.
+class QuorumFence : public testing::TestWithParam<bool> {
+ protected:
+  QuorumFence() {
+    for (SimulatedProcess* controller : cluster_.controllers)
+      cluster_.simulator.partition_processes(*controller, *coordinator_.process);
+    worker_.rpc_node->register_handler<proto::ShardCeilingRequest>(
+        [this](const proto::ShardCeilingRequest& /*request*/, RpcCaller caller) {
+          worker_.rpc_node->send_response(caller, proto::ShardCeilingResponse());
+        });
+  }
+
+  void call_worker() {
+    RpcPeer& peer = coordinator_.rpc_node->get_peer(worker_.process->get_name() + ":1", 0);
+    const proto::ShardCeilingRequest request;
+    EXPECT_FALSE(cluster_.simulator
+                     .run_task(coordinator_.get_loop(),
+                               peer.call_method<proto::ShardCeilingResponse>(request))
+                     .error);
+  }
+
+  QuorumTestCluster cluster_{1, 1};
+  const QuorumTestCluster::Client& coordinator_ = cluster_.clients[0];
+  const QuorumTestCluster::Client& worker_ = cluster_.clients[1];
+};
+
+TEST_P(QuorumFence, PrecedesTheResponsesOfAWorker) {
+  const QuorumValues values = stabilize_on_first_members(cluster_, 1);
+  if (GetParam()) call_worker();
+  cluster_.replace_disk(0, {});
+  ASSERT_TRUE(
+      cluster_.simulator.run_until([&] { return worker_.quorum->get_generation_number() == 2; }));
+  call_worker();
+  EXPECT_FALSE(coordinator_.quorum->is_stable(values));
+  EXPECT_FALSE(coordinator_.quorum->is_snapshot_valid(values.timestamp, 1));
+}
+
+INSTANTIATE_TEST_SUITE_P(OnOpenConnection, QuorumFence, testing::Bool());
+
+TEST(QuorumRecovery, DelayedRepliesMakeNothingStableAfterTheFence) {
+  QuorumTestCluster cluster(1, 1);
+  const QuorumTestCluster::Client& client = cluster.clients[0];
+  const QuorumValues values{stabilize_on_first_members(cluster, 1).timestamp + 1};
+  cluster.simulator.block_link(*cluster.workers[0], *client.process);
+  ASSERT_FALSE(cluster.make_stable(0, values, 10ms));
+  proto::QuorumState fenced_state = cluster.state;
+  fenced_state.set_shard_recovery_generation(2);
+  client.quorum->set_state(fenced_state);
+  cluster.simulator.heal_partitions();
+  EXPECT_FALSE(cluster.make_stable(0, values, 1s));
 }
 
 }  // namespace

@@ -21,7 +21,8 @@ RpcNode& start_rpc_node(SimulatedProcess& process) { return start_rpc_server(pro
 
 }  // namespace
 
-QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count) : simulator(seed) {
+QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count, Timestamp stored_timestamp)
+    : simulator(seed), shard_ceiling(stored_timestamp) {
   reference_process_ = &simulator.add_process("reference");
   for (size_t index = 0; index < worker_count; ++index) {
     const std::string name = fmt::format("worker-{}", index);
@@ -43,6 +44,7 @@ QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count) : simul
       RpcNode& rpc_node = start_rpc_node(process);
       auto quorum = create_quorum_client(rpc_node);
       client.quorum = quorum.get();
+      client.rpc_node = &rpc_node;
       return quorum;
     });
   }

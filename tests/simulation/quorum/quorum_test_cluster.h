@@ -24,10 +24,11 @@ class QuorumTestCluster {
     SimulatedProcess* process = nullptr;
     // Valid while the process runs.
     QuorumClient* quorum = nullptr;
+    RpcNode* rpc_node = nullptr;
   };
 
-  // Returns once all clients have the first generation.
-  QuorumTestCluster(uint64_t seed, size_t worker_count);
+  // Returns once all clients have the first generation. The shards have `stored_timestamp`.
+  QuorumTestCluster(uint64_t seed, size_t worker_count, Timestamp stored_timestamp = 0);
   ~QuorumTestCluster() { simulator.crash_all_processes(); }
 
   static NodeId get_node_id(size_t worker_index) { return static_cast<NodeId>(worker_index + 1); }
@@ -54,7 +55,7 @@ class QuorumTestCluster {
   // The generations that have started from the shards' ceilings.
   std::vector<uint64_t> shard_recovery_generations;
   // The highest ceiling of the shards, or nullopt while one is not served.
-  std::optional<Timestamp> shard_ceiling = 0;
+  std::optional<Timestamp> shard_ceiling;
 
  private:
   Task<std::optional<Timestamp>> fetch_shard_ceiling() { co_return shard_ceiling; }

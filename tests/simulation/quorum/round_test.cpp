@@ -134,6 +134,28 @@ TEST(QuorumRound, LoadedMemberLengthensTheInterval) {
   EXPECT_NEAR(cluster.clients[0].quorum->get_sent_round_count() - round_count, 3333, 500);
 }
 
+TEST(QuorumRound, FrequentRoundsOutlastThePauseOfAnyMember) {
+  QuorumTestCluster cluster(1, 5);
+  set_latency(cluster, 50us);
+  ASSERT_TRUE(cluster.make_stable(0, {cluster.get_wall_time()}));
+  cluster.crash_controllers();
+  cluster.simulator.run_for(100ms);
+  for (SimulatedProcess* worker : cluster.workers) {
+    worker->pause_process();
+    const TimePoint start_time = cluster.clients[0].get_loop().get_time();
+    for (int index = 0; index < 200; ++index) ASSERT_TRUE(cluster.fetch_bound(0, 3ms));
+    // At most the first round has been repeated.
+    EXPECT_LT(cluster.clients[0].get_loop().get_time() - start_time, 30ms);
+    worker->resume_process();
+  }
+}
+
+TEST(QuorumClock, FirstBoundOfAClientIsAtTheWallClock) {
+  QuorumTestCluster cluster(1, 3);
+  cluster.simulator.run_for(10s);
+  EXPECT_LT(std::chrono::abs(get_lead(cluster, cluster.fetch_bound(0).value().timestamp)), 100ms);
+}
+
 TEST(QuorumClock, HintFollowsTheMedianMember) {
   QuorumTestCluster cluster(1, 5);
   cluster.workers[0]->shift_wall_clock(1h);
