@@ -20,6 +20,8 @@ constexpr Duration kMaxRoundRetryDelay = 100ms;
 // A round asks all members if none has for this long. The rounds in between ask only the majority
 // that answered it first.
 constexpr Duration kFullRoundInterval = 10ms;
+// So do the first rounds of a generation, since connecting and syncing distort their clock samples.
+constexpr RoundNumber kInitialFullRoundCount = 16;
 constexpr Duration kShortestRoundLifetime = 1s;
 constexpr Duration kSealRetryDelay = 50ms;
 constexpr Duration kSealCallTimeout = 1s;
@@ -86,6 +88,7 @@ class NetworkQuorumClient final : public QuorumClient {
   // The majority that has ended the last round that asked all members.
   MemberSet fastest_members_;
   TimePoint next_full_round_time_;
+  RoundNumber first_partial_round_ = 0;
   // Set once a member of this generation has shown its seal.
   std::optional<SealCounter> seals_;
   TimePoint next_seal_time_;
@@ -141,6 +144,7 @@ void NetworkQuorumClient::set_state(const proto::QuorumState& state) {
   for (const proto::QuorumProcess& member : state.generation().members())
     peers_.push_back(&rpc_node_.get_peer(member.address(), loop_selector_ % member.loop_count()));
   fastest_members_.reset();
+  first_partial_round_ = next_round_ + kInitialFullRoundCount;
   median_clock_.reset_members(peers_.size());
   progress_time_ = loop_.get_time();
   // The rounds in flight no longer count.
@@ -230,7 +234,7 @@ void NetworkQuorumClient::send_round_if_due() {
 
 NetworkQuorumClient::MemberSet NetworkQuorumClient::select_recipients(TimePoint now) {
   if (now < next_full_round_time_ && now - progress_time_ < get_retry_delay() && !is_urgent_ &&
-      fastest_members_.any()) {
+      next_round_ > first_partial_round_ && fastest_members_.any()) {
     return fastest_members_;
   }
   next_full_round_time_ = now + kFullRoundInterval;

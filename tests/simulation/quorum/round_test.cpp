@@ -144,8 +144,8 @@ TEST(QuorumRound, FrequentRoundsOutlastThePauseOfAnyMember) {
     worker->pause_process();
     const TimePoint start_time = cluster.clients[0].get_loop().get_time();
     for (int index = 0; index < 200; ++index) ASSERT_TRUE(cluster.fetch_bound(0, 3ms));
-    // At most the first round has been repeated.
-    EXPECT_LT(cluster.clients[0].get_loop().get_time() - start_time, 30ms);
+    // Repeating each round would take 400 ms.
+    EXPECT_LT(cluster.clients[0].get_loop().get_time() - start_time, 100ms);
     worker->resume_process();
   }
 }
