@@ -1,10 +1,8 @@
 // A healthy primary's lease expires while it is idle or briefly delayed. Clients must not notice.
-// A valid lease, in turn, does not prove that the primary is current.
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "common/metrics.h"
 #include "simulation/cluster/scenario_cluster.h"
 
 namespace tessera {
@@ -32,73 +30,19 @@ TEST(ExpiredLease, IdleHomeShardReportsTheStatusWhileTheControllerHasLostItsFoll
   }
 }
 
-// A primary whose clocks have stopped during a pause cannot tell its state from this one.
-TEST(ValidLease, PrimaryAnswersNoReadWithoutAFollower) {
+TEST(ValidLease, ReadsAndLocksNeedNoFollower) {
   ScenarioCluster cluster;
   SqlClient& client = open_client(cluster);
-  const std::string id = cluster.run_query(
-      open_client(cluster), "BEGIN;" + make_deposit(cluster.accounts[1]) + "SELECT txid_current()");
-  const std::vector<std::pair<std::string, std::string>> queries_and_results = {
-      {"SELECT balance FROM accounts WHERE id = 0", "0"},
-      {"SELECT sum(balance) FROM accounts", "0"},
-      {"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT balance FROM accounts WHERE id = 0", "0"},
-      {"SELECT balance FROM accounts WHERE id = 0 FOR UPDATE", "0"},
-      {"BEGIN; SELECT balance FROM accounts WHERE id = 0 FOR SHARE", "0"},
-      {"DELETE FROM accounts WHERE id = 0 AND balance = 1", ""},
-      {"BEGIN; UPDATE accounts SET balance = 1 WHERE id = 0 RETURNING balance", "1"},
-      {"BEGIN; DELETE FROM accounts WHERE id = 0", ""},
-      {"BEGIN; INSERT INTO accounts VALUES (1000, 0)", ""},
-      {"INSERT INTO accounts VALUES (0, 0)", "error 23505"},
-      {fmt::format("SELECT txid_status({})", id), "in progress"}};
-  for (const auto& [query, result] : queries_and_results) {
-    SCOPED_TRACE(query);
-    ASSERT_EQ(cluster.run_query(client, query), result);
-    ASSERT_EQ(cluster.run_query(client, "ROLLBACK"), "");
-    for (auto& first : cluster.workers) {
-      for (auto& second : cluster.workers) {
-        if (&first != &second) cluster.simulator.block_link(first.process, second.process);
-      }
+  const std::string query =
+      "BEGIN; SELECT balance FROM accounts WHERE id = 0 FOR SHARE;"
+      "UPDATE accounts SET balance = 1 WHERE id = 0; SELECT sum(balance) FROM accounts; ROLLBACK";
+  ASSERT_EQ(cluster.run_query(client, query), "0");
+  for (auto& first : cluster.workers) {
+    for (auto& second : cluster.workers) {
+      if (&first != &second) cluster.simulator.block_link(first.process, second.process);
     }
-    const auto reply = ScenarioCluster::start_query(client, query);
-    cluster.simulator.run_for(10ms);
-    EXPECT_FALSE(reply->has_value());
-    cluster.simulator.heal_partitions();
-    EXPECT_EQ(cluster.wait_for_reply(reply), result);
-    ASSERT_EQ(cluster.run_query(client, "ROLLBACK"), "");
-    cluster.simulator.run_for(1s);
   }
-}
-
-// The other shards of the primary still reach a follower.
-TEST(ValidLease, SnapshotNeedsAQuorumOfEveryShard) {
-  ScenarioCluster cluster({.worker_count = 5, .shard_count = 64});
-  SqlClient& client = open_client(cluster);
-  const std::string query = "SELECT sum(balance) FROM accounts";
-  for (const Account& account : cluster.accounts) {
-    SCOPED_TRACE(account.shard_id);
-    ASSERT_EQ(cluster.run_query(client, query), "0");
-    for (SimulatedProcess* follower : account.followers)
-      cluster.simulator.block_link(*account.primary, *follower);
-    const auto reply = ScenarioCluster::start_query(client, query);
-    cluster.simulator.run_for(10ms);
-    EXPECT_FALSE(reply->has_value());
-    cluster.simulator.heal_partitions();
-    EXPECT_EQ(cluster.wait_for_reply(reply), "0");
-    cluster.simulator.run_for(1s);
-  }
-}
-
-TEST(ValidLease, SnapshotOfAllShardsDoesNotCheckEachShard) {
-  constexpr int kShardCount = 64;
-  constexpr int kQueryCount = 40;
-  ScenarioCluster cluster({.worker_count = 5, .shard_count = kShardCount});
-  SqlClient& client = open_client(cluster);
-  const auto& shard_checks = get_counter("snapshot_shard_checks_total", "");
-  const double initial_count = shard_checks.Value();
-  for (int count = 0; count < kQueryCount; ++count)
-    ASSERT_EQ(cluster.run_query(client, "SELECT sum(balance) FROM accounts"), "0");
-  // The renewal of an expired lease can need single checks.
-  EXPECT_LT(shard_checks.Value() - initial_count, kShardCount * kQueryCount / 4);
+  EXPECT_EQ(cluster.run_query(client, query), "0");
 }
 
 TEST(ValidLease, PausedFollowerDelaysReadsOnlyBriefly) {

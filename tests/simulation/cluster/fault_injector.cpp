@@ -60,6 +60,24 @@ void FaultInjector::add_process_faults() {
   });
 }
 
+void FaultInjector::add_stopped_clocks() {
+  add_fault_kind("pause with stopped clocks", 10, [this](SimulatedProcess& process) {
+    // A coordinator that stops with its worker learns of no successor either.
+    SimulatedProcess& coordinator =
+        cluster_.coordinators[draw_below(cluster_.coordinators.size())].process;
+    std::vector<SimulatedProcess*> processes{&process};
+    if (&coordinator != &process && draw_below(2) == 0) processes.push_back(&coordinator);
+    std::erase_if(processes, [](auto* each) { return !each->is_running() || each->is_paused(); });
+    for (SimulatedProcess* each : processes) each->pause_process();
+    schedule_undo([this, processes, start_time = simulator_.get_elapsed_time()] {
+      for (SimulatedProcess* each : processes) {
+        if (each->is_paused() && each->get_pause_time() == start_time)
+          each->resume_with_stopped_clocks(simulator_.get_elapsed_time() - start_time);
+      }
+    });
+  });
+}
+
 void FaultInjector::add_network_faults() {
   add_fault_kind("isolation", 2, [this](SimulatedProcess& process) {
     simulator_.isolate_process(process);

@@ -24,6 +24,9 @@ class FaultInjector {
   // Adds a kind of fault, which is drawn in proportion to `weight` in the runs that use it.
   void add_fault_kind(std::string_view name, size_t weight,
                       std::function<void(SimulatedProcess&)> inject);
+  // Adds pauses that the clocks of the process omit. Table locks and memberships do not tolerate
+  // them.
+  void add_stopped_clocks();
   // Runs the simulation for `duration`. Faults that are in force then stay in force.
   void run_with_faults(Duration duration);
   [[nodiscard]] const PathCounts& get_fault_counts() const { return fault_counts_; }

@@ -80,6 +80,7 @@ std::vector<std::string> run_seed(uint64_t seed, const WorkloadFactory& create_w
   MessageTap tap(simulator);
   const TrafficMonitor monitor(tap);
   FaultInjector faults(cluster, tap);
+  if (workload.tolerates_stopped_clocks()) faults.add_stopped_clocks();
   MoveWorkload moves(cluster, tap, changes_replica_count);
 
   std::vector<std::string> violations;

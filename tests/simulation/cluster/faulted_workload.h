@@ -29,6 +29,7 @@ class FaultedWorkload {
   virtual Task<std::vector<std::string>> check_final_state(SqlClient& client) = 0;
   // Runs the simulator until background cleanup has finished, and returns what it has left behind.
   virtual std::vector<std::string> wait_for_cleanup() { return {}; }
+  [[nodiscard]] virtual bool tolerates_stopped_clocks() const { return false; }
   // Returns text that helps to diagnose a violation.
   [[nodiscard]] virtual std::string describe_state() const { return ""; }
 

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "transaction/messages.pb.h"
+
 namespace tessera {
 namespace {
 
@@ -16,6 +18,12 @@ Task<> store_reply(SqlClient& client, std::string text, ScenarioCluster::Reply r
     spdlog::debug("the query failed: {}", error.what());
     *reply = fmt::format("error {}", format_sqlstate(error.sqlstate));
   }
+}
+
+Task<> send_timestamp(RpcPeer& peer, Timestamp timestamp) {
+  proto::PrepareRequest request;
+  request.set_min_timestamp(timestamp);
+  co_await peer.call_method<proto::PrepareResponse>(request);
 }
 
 }  // namespace
@@ -69,6 +77,14 @@ std::string ScenarioCluster::run_with_retries(const std::string& text) {
     if (reply != "error 40001" || simulator.get_elapsed_time() > deadline) return reply;
     simulator.run_for(10ms);
   }
+}
+
+void ScenarioCluster::raise_worker_clock(SimulatedProcess& worker, Duration offset) {
+  SimulatedProcess& process = simulator.add_process("sender");
+  RpcServer& server = process.own_object(create_rpc_server(process, "", "tessera"));
+  simulator.run_task(process.get_loop(0),
+                     send_timestamp(server.get_node(0).get_peer(worker.get_name() + ":1", 0),
+                                    worker.get_loop(0).get_wall_time() + offset.count()));
 }
 
 const ScenarioCluster::Account& ScenarioCluster::find_remote_account(const Account& account) const {

@@ -38,6 +38,9 @@ class ScenarioCluster : public SimulatedCluster {
   std::string run_with_retries(const std::string& text);
   // Returns the first account whose primary differs from that of `account`.
   [[nodiscard]] const Account& find_remote_account(const Account& account) const;
+  // Puts the clock of the first loop of `worker` ahead of its wall clock by `offset`, as a request
+  // does whose timestamp the quorum has not seen.
+  void raise_worker_clock(SimulatedProcess& worker, Duration offset);
   // Calls `action` inside the sender when a coordinator next sends a `Request`.
   template <typename Request>
   void intercept_request(std::function<void()> action) {

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "common/check.h"
+#include "pgwire/output_gate.h"
 
 namespace tessera {
 
@@ -17,28 +18,37 @@ Task<> SqlClient::begin_request() {
   }
   results_.clear();
   rows_.clear();
+  ++read_count_;
   session_->enter_idle_state();
 }
 
 Task<> SqlClient::run_request(std::function<Task<>()> start_request) {
-  std::exception_ptr error;
+  std::optional<SqlError> error;
   for (bool is_rerun = false; !error; is_rerun = true) {
     try {
       if (is_rerun) co_await session_->wait_before_rerun();
-      co_return co_await start_request();
+      co_await start_request();
+      co_return co_await gate_->wait_until_open();
     } catch (const SqlError& request_error) {
       if (session_->try_undo_cycle(request_error)) {
         ++rerun_count_;
         results_.clear();
         rows_.clear();
       } else {
-        error = std::current_exception();
+        error = request_error;
       }
     }
   }
   session_->fail_transaction();
+  try {
+    co_await gate_->wait_until_open();
+  } catch (const SqlError& gate_error) {
+    gate_->record_discarded_output();
+    results_.clear();
+    if (error->sqlstate != SqlState::kTransactionResolutionUnknown) error = gate_error;
+  }
   co_await session_->wait_for_releases();
-  std::rethrow_exception(error);
+  throw SqlError(*error);
 }
 
 void SqlClient::close_session() {
@@ -94,6 +104,7 @@ Task<> SqlClient::send_pipeline(std::vector<BoundStatement> statements, bool is_
     co_await start_group(std::span(statements).subspan(&statement - statements.data() + 1));
     co_await session_->execute_portal("", 0, is_sync_buffered && &statement == &statements.back());
   }
+  if (!is_sync_buffered) ++read_count_;
   co_await session_->synchronize_pipeline();
 }
 
@@ -128,6 +139,7 @@ void SqlClient::send_command_complete(std::string_view command_tag) {
 }
 
 Task<> SqlClient::flush_output() {
+  co_await gate_->wait_until_open();
   while (is_output_full()) {
     if (interruption_ != nullptr) throw SqlError(*interruption_);
     co_await get_loop().sleep_for(10ms);

@@ -85,6 +85,11 @@ class SqlClient final : private SessionClient {
   bool try_hold_cycle() override {
     return is_cycle_buffered_ && get_loop().get_time() >= output_resume_time_;
   }
+  [[nodiscard]] uint64_t get_read_count() const override { return read_count_; }
+  bool set_output_gate(OutputGate* gate) override {
+    gate_ = gate;
+    return true;
+  }
   void set_interruption(const SqlError* error) override { interruption_ = error; }
   void send_copy_in_response(WireFormat /*format*/, size_t /*column_count*/) override {}
   Task<std::optional<std::string_view>> read_copy_data() override { co_return std::nullopt; }
@@ -109,6 +114,8 @@ class SqlClient final : private SessionClient {
   int rerun_count_ = 0;
   std::vector<std::string> notification_payloads_;
   bool is_terminated_ = false;
+  uint64_t read_count_ = 0;
+  OutputGate* gate_ = nullptr;
   const SqlError* interruption_ = nullptr;
   std::unique_ptr<Session> session_;
 };

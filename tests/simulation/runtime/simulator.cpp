@@ -77,7 +77,9 @@ void SimulatedProcess::add_crash_handler(std::function<void(const CrashOptions&)
   crash_handlers_.push_back(std::move(handler));
 }
 
-void SimulatedProcess::pause_process() { is_paused_ = is_running_; }
+void SimulatedProcess::pause_process() {
+  if (!std::exchange(is_paused_, is_running_)) pause_time_ = simulator_.get_elapsed_time();
+}
 
 void SimulatedProcess::resume_process() {
   is_paused_ = false;

@@ -112,6 +112,8 @@ class SimulatedProcess : public Runtime {
   // True while paused too.
   [[nodiscard]] bool is_running() const { return is_running_; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // The Simulator::get_elapsed_time at which the last pause has started.
+  [[nodiscard]] Duration get_pause_time() const { return pause_time_; }
   // Returns the argument of terminate_process since the last start, or an empty string.
   [[nodiscard]] const std::string& get_termination_reason() const { return termination_reason_; }
 
@@ -131,6 +133,7 @@ class SimulatedProcess : public Runtime {
   Duration wall_clock_offset_;
   Duration max_earlier_wall_clock_error_{};
   ProcessDelays delays_;
+  Duration pause_time_{};
   // Counts the crashes.
   uint64_t crash_count_ = 0;
   bool is_running_ = true;
