@@ -63,9 +63,7 @@ class RepeatingCursor final : public RowCursor {
 class CostFreeCluster final : public ShardDispatcher, public ShardAccess {
  public:
   [[nodiscard]] uint32_t get_shard_count() const override { return 2048; }
-  Task<> acquire_snapshot(std::span<const RelationId>, std::span<const ShardId>) override {
-    co_return;
-  }
+  Task<> acquire_snapshot(SnapshotKind /*kind*/) override { co_return; }
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
     return std::make_unique<Stream>(*this, std::move(request));
   }

@@ -107,7 +107,7 @@ struct BenchmarkWorker {
     for (size_t index = 0; index < node.loop_count; ++index) {
       RpcNode& rpc_node = rpc_server->get_node(index);
       contexts.push_back({rpc_node, views.emplace_back(rpc_node), storage->get_store(index),
-                          clocks.emplace_back(runtime->get_loop(index)),
+                          clocks.emplace_back(),
                           [this, index, &counters](ShardId, Replica& replica) {
                             return std::make_unique<TimingStateMachine>(
                                 runtime->get_loop(index), replica, loads[index], counters);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/quorum/quorum_client.h"
 #include "transaction/peer_groups.h"
 
 namespace tessera {
@@ -36,17 +37,33 @@ void ResolvedTimestampTracker::continue_sampling() {
   continue_polling();
 }
 
+// Without `max_clock_`, a commit whose coordinator has failed could stay above every bound for as
+// long as timestamps are ahead of the wall clocks.
+Task<std::optional<Timestamp>> ResolvedTimestampTracker::fetch_limit() {
+  QuorumClient& quorum = view_.get_quorum();
+  const TimePoint deadline = loop_.get_time() + kResolutionTimeout;
+  quorum.request_stability({.timestamp = max_clock_});
+  const auto bound = co_await quorum.wait_for_bound(quorum.request_round(), deadline);
+  if (!bound) co_return std::nullopt;
+  const Timestamp limit = std::max(bound->timestamp, max_clock_);
+  if (!co_await quorum.wait_until_stable({.timestamp = limit}, deadline)) co_return std::nullopt;
+  co_return limit;
+}
+
 Task<> ResolvedTimestampTracker::run_rounds() {
   shard_timestamps_.resize(view_.get_shard_count());
   while (loop_.get_time() < polling_deadline_) {
-    const bool is_sampled = loop_.get_time() < sampling_deadline_;
+    const TimePoint next_round_time = loop_.get_time() + kResolutionInterval;
     const uint64_t wall_time = loop_.get_wall_time();
+    const std::optional<Timestamp> limit = co_await fetch_limit();
+    if (!limit) continue;
+    if (loop_.get_time() < sampling_deadline_) add_sample(*limit, wall_time);
     auto groups = group_by_primary(view_, list_all_shards(view_));
-    for (auto& [peer, shard_ids] : groups.get_groups()) send_request(*peer, std::move(shard_ids));
-    co_await loop_.sleep_for(kResolutionInterval);
+    for (auto& [peer, shard_ids] : groups.get_groups())
+      send_request(*peer, std::move(shard_ids), *limit);
+    co_await loop_.sleep_for(std::max(next_round_time - loop_.get_time(), kResolutionInterval / 2));
     // A call to a former primary can remain pending after its successor has answered.
     publish_timestamp();
-    if (is_sampled) add_sample(max_clock_, wall_time);
   }
   is_polling_ = false;
 }
@@ -58,10 +75,11 @@ void ResolvedTimestampTracker::add_sample(Timestamp timestamp, uint64_t wall_tim
   samples_.back().set_wall_time(wall_time);
 }
 
-void ResolvedTimestampTracker::send_request(RpcPeer& peer, std::vector<ShardId> shard_ids) {
+void ResolvedTimestampTracker::send_request(RpcPeer& peer, std::vector<ShardId> shard_ids,
+                                            Timestamp limit) {
   proto::ResolvedTimestampRequest request;
   request.mutable_shard_ids()->Assign(shard_ids.begin(), shard_ids.end());
-  request.set_min_clock(max_clock_);
+  request.set_max_timestamp(limit);
   ++pending_call_count_;
   peer.start_call<proto::ResolvedTimestampResponse>(
       request, kResolutionTimeout,

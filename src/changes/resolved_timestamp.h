@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -11,9 +12,9 @@
 namespace tessera {
 
 // Tracks the cluster's resolved timestamp on one coordinator event loop: every commit at or below
-// it is in the stores of its primaries, and no further one can appear. It sends requests only while
-// a consumer waits. An unavailable shard or a transaction in doubt stops it, but not that of
-// other shards.
+// it is in the stores of its primaries, and no further one can appear. It is stable. It sends
+// requests only while a consumer waits. An unavailable shard or a transaction in doubt stops it,
+// but not that of other shards.
 class ResolvedTimestampTracker {
  public:
   ResolvedTimestampTracker(EventLoop& loop, ClusterView& view) : loop_(loop), view_(view) {}
@@ -28,7 +29,7 @@ class ResolvedTimestampTracker {
   Task<> wait_for_advance();
   // Keeps the rounds going for a second, as a wait does.
   void continue_polling();
-  // Also samples the clocks in those rounds.
+  // Also samples this process's wall clock in those rounds.
   void continue_sampling();
   // Returns the recent samples of this process's wall clock, with rising timestamps.
   [[nodiscard]] const std::deque<proto::ClockSample>& get_samples() const { return samples_; }
@@ -38,8 +39,10 @@ class ResolvedTimestampTracker {
   }
 
  private:
+  // Returns a stable timestamp that covers all acknowledged commits, or nullopt after a timeout.
+  Task<std::optional<Timestamp>> fetch_limit();
   Task<> run_rounds();
-  void send_request(RpcPeer& peer, std::vector<ShardId> shard_ids);
+  void send_request(RpcPeer& peer, std::vector<ShardId> shard_ids, Timestamp limit);
   void publish_timestamp();
   void add_sample(Timestamp timestamp, uint64_t wall_time);
 

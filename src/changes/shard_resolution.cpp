@@ -24,12 +24,12 @@ Timestamp resolve_shard(ShardParticipant& primary, Timestamp limit) {
 proto::ResolvedTimestampResponse resolve_shards(ShardSet& shards,
                                                 const proto::ResolvedTimestampRequest& request) {
   HybridClock& clock = shards.get_environment().clock;
-  clock.observe_timestamp(request.min_clock());
+  clock.observe_timestamp(request.max_timestamp());
   proto::ResolvedTimestampResponse response;
   response.set_clock(clock.generate_timestamp());
   for (const ShardId shard_id : request.shard_ids()) {
     const auto primary = shards.find_primary(shard_id);
-    response.add_timestamps(primary ? resolve_shard(*primary, response.clock()) : 0);
+    response.add_timestamps(primary ? resolve_shard(*primary, request.max_timestamp()) : 0);
   }
   return response;
 }

@@ -11,11 +11,11 @@
 namespace tessera {
 
 // A worker's time for the lag of slots: its wall clock without the steps that are recent, or that
-// commit timestamps, and so the slots' positions, have not followed. The latter happens while the
-// leading clock is frozen.
+// commit timestamps, and so the slots' positions, have not followed. The latter happens if this
+// worker's wall clock is ahead of the quorum's.
 class SlotLagClock {
  public:
-  // The leading clock later follows all steps at once, and clients need time to confirm that rise.
+  // Timestamps follow a step of the quorum's clocks at once, and clients need time to confirm that.
   static constexpr size_t kWindowSize = 30;
 
   // Takes one sample for each check of the slots, which is about one per second.

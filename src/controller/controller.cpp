@@ -18,7 +18,6 @@
 #include "controller/heartbeat_pacer.h"
 #include "controller/horizon_tracker.h"
 #include "controller/leader_election.h"
-#include "controller/leading_clock_tracker.h"
 #include "controller/metadata_recovery.h"
 #include "controller/node_monitor.h"
 #include "controller/quorum_service.h"
@@ -353,17 +352,13 @@ class Controller::Service {
   Task<> run_monitor() {
     while (true) {
       co_await loop_.sleep_for(kMonitorTickInterval);
-      if (!is_leader()) {
-        leading_clock_ = {};
-        continue;
-      }
+      if (!is_leader()) continue;
       if (!is_cluster_settled(state_, monitor_)) record_activity();
       if (!heartbeat_pacer_.advance_tick(monitor_.has_initial_reports(state_))) continue;
       record_busy_nodes();
       monitor_.advance_tick();
-      leading_clock_.update_offset(state_, loop_.get_time());
-      horizon_tracker_.record_reports(state_, monitor_, heartbeat_pacer_.get_interval(),
-                                      loop_.get_time());
+      horizon_tracker_.record_reports(state_, monitor_, quorum_service_.get_client(),
+                                      heartbeat_pacer_.get_interval(), loop_.get_time());
     }
   }
 
@@ -466,9 +461,6 @@ class Controller::Service {
     if (!is_idle_heartbeat(heartbeat)) record_activity();
     response.set_interval_nanoseconds(heartbeat_pacer_.get_interval().count());
     monitor_.record_heartbeat(heartbeat, connection_id);
-    leading_clock_.record_heartbeat(heartbeat, loop_.get_time());
-    response.set_leading_time(leading_clock_.get_leading_time(loop_.get_time()));
-    response.set_has_change_consumers(leading_clock_.has_change_consumers());
     if (registration == RegistrationStatus::kRegistered && !is_outdated &&
         !abandoned_worker_ids_.contains(heartbeat.node().id())) {
       monitor_.get_term_reports().record_heartbeat(heartbeat);
@@ -519,7 +511,6 @@ class Controller::Service {
   // These nodes are asked to repeat their heartbeats once this controller leads.
   std::set<ConnectionId> rejected_connection_ids_;
   HorizonTracker horizon_tracker_;
-  LeadingClockTracker leading_clock_;
   bool is_change_requested_ = false;
   WaitQueue change_requested_;
   std::unique_ptr<RpcServer> rpc_server_;

@@ -11,8 +11,7 @@ constexpr Duration kHorizonDelay = kSnapshotReportLifetime + 2s;
 // A snapshot is in a node's report at most this long after it has been taken, unless the connection
 // that carries it has timed out.
 constexpr Duration kSnapshotTransitTime = 3s;
-// Clocks that differ by less than this are not raised.
-constexpr Duration kClockPropagationDelay = 2s;
+constexpr Duration kMinRoundInterval = 500ms;
 
 // A read that is blocked on a hung disk keeps its snapshot after its shard has failed over.
 bool has_only_failed_reads(const ClusterState& state, const NodeMonitor& monitor,
@@ -32,11 +31,13 @@ bool has_serving_primary(const ClusterState& state, const NodeMonitor& monitor) 
 }  // namespace
 
 void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor& monitor,
-                                    Duration heartbeat_interval, TimePoint now) {
-  Sample sample{.time = now};
+                                    QuorumClient& quorum, Duration heartbeat_interval,
+                                    TimePoint now) {
+  min_clock_timestamp_ = quorum.get_stable_values().timestamp;
+  Sample sample{.time = now, .oldest_snapshot = min_clock_timestamp_};
   Duration max_report_age{};
   bool is_report_missing = false;
-  bool has_worker_clock = false;
+  Timestamp max_clock = 0;
   Timestamp horizon_limit = kMaxTimestamp;
   for (const auto& [id, node] : state.nodes) {
     if (node.is_removed() || monitor.get_heartbeat_age(node) >= kSnapshotReportLifetime ||
@@ -46,22 +47,21 @@ void HorizonTracker::record_reports(const ClusterState& state, const NodeMonitor
     const proto::NodeHeartbeatRequest* heartbeat = monitor.find_heartbeat(id);
     max_report_age = std::max(max_report_age, monitor.get_heartbeat_age(node));
     is_report_missing |= heartbeat == nullptr;
-    if (heartbeat == nullptr || heartbeat->oldest_snapshot() == kMaxTimestamp) continue;
+    if (heartbeat == nullptr) continue;
     sample.oldest_snapshot = std::min(sample.oldest_snapshot, heartbeat->oldest_snapshot());
-    if (get_node_role(node) != NodeRole::kWorker) continue;
-    has_worker_clock = true;
+    if (heartbeat->max_clock() == 0) continue;
+    max_clock = std::max(max_clock, heartbeat->max_clock());
     if (heartbeat->has_horizon_limit())
       horizon_limit = std::min(horizon_limit, heartbeat->horizon_limit());
-    if (monitor.is_responsive(node))
-      sample.highest_clock = std::max(sample.highest_clock, heartbeat->oldest_snapshot());
   }
-  horizon_ = vacuum_horizon_ = min_clock_timestamp_ = 0;
-  if (!has_worker_clock) return;
+  if (max_clock > min_clock_timestamp_ && now >= next_round_time_) {
+    quorum.request_stability({.timestamp = max_clock + 1});
+    next_round_time_ = now + kMinRoundInterval;
+  }
+  horizon_ = vacuum_horizon_ = 0;
+  if (max_clock == 0 || min_clock_timestamp_ == 0) return;
   samples_.push_back(sample);
   while (samples_.size() > 1 && samples_[1].time <= now - kHorizonDelay) samples_.pop_front();
-  for (const Sample& earlier : samples_) {
-    if (earlier.time <= now - kClockPropagationDelay) min_clock_timestamp_ = earlier.highest_clock;
-  }
   if (is_report_missing || !has_serving_primary(state, monitor)) return;
   horizon_ = find_oldest_snapshot(now - kHorizonDelay);
   // The monitor's time slows in proportion to `heartbeat_interval`.

@@ -2,7 +2,6 @@
 
 #include "changes/resolved_timestamp.h"
 #include "common/shared_memory_pool.h"
-#include "common/timestamp_floor.h"
 #include "coordinator/background_scheduler.h"
 #include "coordinator/backup/backup_service.h"
 #include "coordinator/commands/ddl/background_transaction.h"
@@ -29,7 +28,7 @@
 #include "coordinator/state/settings.h"
 #include "coordinator/state/stored_settings.h"
 #include "metadata/quorum/quorum_member.h"
-#include "metadata/time/wall_clocks.h"
+#include "metadata/wall_clocks.h"
 #include "pgwire/server.h"
 #include "sql/routines/pure_calls.h"
 #include "types/time_zone.h"
@@ -68,7 +67,6 @@ struct Coordinator::Components {
   }
 
   CoordinatorOptions options;
-  TimestampFloor timestamp_floor;
   SharedMemoryPool memory_pool{options.statement_memory_size};
   SharedMemoryPool copy_line_pool{options.statement_memory_size / 2};
   SharedMemoryPool idle_statement_pool{options.statement_memory_size / 8};
@@ -103,8 +101,8 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     ClusterView& view = cluster_client->get_view(index);
     LoopContext& loop = *components_->loops.emplace_back(std::make_unique<LoopContext>(
         components_->options, runtime.get_loop(index), rpc_node, view, id_allocator,
-        create_transaction_driver(rpc_node, view, id_allocator, components_->timestamp_floor),
-        create_node_settings(options), components_->statistics_cache));
+        create_transaction_driver(rpc_node, view, id_allocator), create_node_settings(options),
+        components_->statistics_cache));
     loop.descriptor_cache.set_shared_cache(components_->shared_descriptor_cache);
     loop.spill_storage = create_spill_storage(runtime, index, components_->memory_pool);
     loop.copy_line_pool = &components_->copy_line_pool;

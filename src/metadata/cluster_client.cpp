@@ -15,7 +15,6 @@
 #include "metadata/map_file.h"
 #include "metadata/map_history.h"
 #include "metadata/membership.pb.h"
-#include "metadata/time/leading_clock.h"
 #include "metadata/usage_marker.h"
 #include "runtime/network.h"
 
@@ -48,6 +47,7 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
   }
   request.set_has_unmapped_epoch(request.has_unmapped_epoch() || report.has_unmapped_epoch);
   request.set_max_timestamp(std::max(request.max_timestamp(), report.max_timestamp));
+  request.set_max_clock(std::max(request.max_clock(), report.clock));
   request.set_is_starting(request.is_starting() || report.is_starting);
   request.set_is_disk_full(request.is_disk_full() || report.is_disk_full);
   request.set_utilization_percent(
@@ -200,8 +200,6 @@ class HeartbeatClient final : public ClusterClient {
   [[nodiscard]] Timestamp get_garbage_collection_horizon() const override { return horizon_; }
   [[nodiscard]] Timestamp get_vacuum_horizon() const override { return vacuum_horizon_; }
   [[nodiscard]] Timestamp get_min_clock_timestamp() const override { return min_clock_timestamp_; }
-  [[nodiscard]] Duration get_leading_clock_offset() const override { return leading_clock_offset_; }
-  [[nodiscard]] bool has_change_consumers() const override { return has_change_consumers_; }
   [[nodiscard]] uint64_t get_max_known_id_block() const override { return max_known_id_block_; }
 
  private:
@@ -463,11 +461,6 @@ class HeartbeatClient final : public ClusterClient {
     horizon_ = response.garbage_collection_horizon();
     vacuum_horizon_ = response.vacuum_horizon();
     min_clock_timestamp_ = response.min_clock_timestamp();
-    if (response.leading_time() != 0) {
-      leading_clock_.record_sample(response.leading_time(), loop_.get_time());
-      leading_clock_offset_ = leading_clock_.get_offset();
-      has_change_consumers_ = response.has_change_consumers();
-    }
     max_known_id_block_ = std::max(max_known_id_block_.load(), response.max_id_block());
     if (response.has_delta()) receive_delta(response.delta());
     // The leader appoints no primary until the workers have returned its token.
@@ -595,9 +588,6 @@ class HeartbeatClient final : public ClusterClient {
   std::atomic<Timestamp> horizon_ = 0;
   std::atomic<Timestamp> vacuum_horizon_ = 0;
   std::atomic<Timestamp> min_clock_timestamp_ = 0;
-  ClockOffsetFilter leading_clock_;
-  std::atomic<Duration> leading_clock_offset_ = Duration::min();
-  std::atomic<bool> has_change_consumers_ = false;
 
   proto::ClusterNodeRecord node_;
   uint64_t replaced_incarnation_ = 0;

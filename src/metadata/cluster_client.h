@@ -71,7 +71,9 @@ struct LoopReport {
   // Workers: the highest epoch of any replica, and the highest id block of any applied transaction.
   Epoch max_epoch = 0;
   uint64_t max_id_block = 0;
-  // Coordinators: a lower bound of the snapshots in use. Workers: the loop's clock.
+  // Workers with a map: the loop's clock, and at least 1.
+  Timestamp clock = 0;
+  // A lower bound of the snapshots in use.
   Timestamp oldest_snapshot = kMaxTimestamp;
   // Workers: the highest garbage collection horizon that keeps the changes for their consumers.
   Timestamp horizon_limit = kMaxTimestamp;
@@ -135,13 +137,9 @@ class ClusterClient {
   [[nodiscard]] virtual Timestamp get_garbage_collection_horizon() const = 0;
   // The same with a shorter safety margin, for a client that waits. Thread-safe.
   [[nodiscard]] virtual Timestamp get_vacuum_horizon() const = 0;
-  // Returns a timestamp that this worker's clocks must observe, because a clock that stays behind
-  // the others holds back the horizon. Thread-safe.
+  // Returns a stable timestamp that this worker's clocks must observe, because the clock of an idle
+  // shard would hold back the expiry of decisions. Thread-safe.
   [[nodiscard]] virtual Timestamp get_min_clock_timestamp() const = 0;
-  // Returns ClockOffsetFilter::get_offset for the leading clock. Thread-safe.
-  [[nodiscard]] virtual Duration get_leading_clock_offset() const = 0;
-  // As in the last NodeHeartbeatResponse. Thread-safe.
-  [[nodiscard]] virtual bool has_change_consumers() const = 0;
   // Returns the highest id block that the controller knows of. Thread-safe.
   [[nodiscard]] virtual uint64_t get_max_known_id_block() const = 0;
 };

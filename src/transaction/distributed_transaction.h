@@ -16,7 +16,6 @@
 namespace tessera {
 
 class RealTimeOrder;
-class TimestampFloor;
 
 // kUnknown: the id is past the retention period.
 enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kUnknown };
@@ -141,7 +140,6 @@ class TransactionDriver {
 
 std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
                                                              ClusterView& cluster_view,
-                                                             UniqueIdAllocator& id_allocator,
-                                                             TimestampFloor& floor);
+                                                             UniqueIdAllocator& id_allocator);
 
 }  // namespace tessera

@@ -11,6 +11,8 @@
 
 namespace tessera {
 
+struct HintedSnapshot;
+
 enum class IsolationLevel : uint8_t { kReadCommitted, kRepeatableRead, kSerializable };
 
 struct StatementOptions {
@@ -48,11 +50,11 @@ struct StatementRecord {
   uint64_t round = 0;
   // 0 unless the coordinator has fixed the snapshot.
   Timestamp snapshot = 0;
+  // If not null, it replaces `snapshot`.
+  std::shared_ptr<HintedSnapshot> hinted_snapshot{};
   // If not 0, the statement sees only the writes of the commands before this one.
   uint32_t snapshot_command_id = 0;
   bool allows_speculation = false;
-  // See ShardDispatcher::limit_snapshot_wait.
-  bool is_nowait = false;
   // See TimeSlice::is_long.
   bool is_long = false;
   // See ExecuteRequest.empty_relation_ids. Usually null.
@@ -92,11 +94,14 @@ class StatementDriver : public ShardDispatcher {
   // Cannot be canceled. Throws 40001 if a shard has lost the transaction, which must then abort.
   virtual Task<> finish_rollback() = 0;
 
-  // Returns the transaction-wide snapshot if there is one that covers every shard, and otherwise 0.
+  // Precedes a response to the client after which the statement continues. Turns a snapshot of
+  // SnapshotKind::kHinted into one of kStable.
+  virtual Task<> stabilize_snapshot() = 0;
+  // Returns the transaction-wide snapshot, or 0 if there is none.
   [[nodiscard]] virtual Timestamp get_shareable_snapshot() const = 0;
   // Takes a result of that method for an open transaction, before this one has read anything.
   virtual void adopt_snapshot(Timestamp snapshot) = 0;
-  // Returns what the current statement sees, once it has called acquire_snapshot.
+  // Returns what the current statement sees, once it has a stable snapshot or a result.
   [[nodiscard]] virtual StatementSnapshot get_statement_snapshot() const = 0;
   // Gives the current statement, which may lock rows but not write them, an earlier one's snapshot.
   virtual void adopt_statement_snapshot(StatementSnapshot snapshot) = 0;

@@ -63,7 +63,7 @@ bool ExecutionService::has_execution(ConnectionId connection_id) const {
 }
 
 Timestamp ExecutionService::find_oldest_snapshot() {
-  Timestamp oldest = shards_.get_environment().generate_snapshot();
+  Timestamp oldest = kMaxTimestamp;
   for (const auto& [id, stream] : streams_) {
     if (const Timestamp snapshot = stream->execution.get_context().get_snapshot()) {
       oldest = std::min(oldest, snapshot);

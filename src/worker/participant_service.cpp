@@ -1,6 +1,5 @@
 #include "worker/participant_service.h"
 
-#include "common/metrics.h"
 #include "rpc/transport.pb.h"
 #include "runtime/task_group.h"
 #include "transaction/participant/access/advisory_locks.h"
@@ -10,16 +9,8 @@
 namespace tessera {
 namespace {
 
-// For SnapshotRequest.limits_wait. A transaction that stays prepared for longer is probably in
-// doubt.
-constexpr Duration kLimitedSnapshotWait = 200ms;
 // Others often wait for a smaller transaction, such as DDL or a write to a reference table.
 constexpr size_t kMaxUnthrottledMemorySize = size_t{2} << 20;
-
-}  // namespace
-namespace {
-
-constexpr Duration kInDoubtPollInterval = 100ms;
 constexpr Duration kLoadUpdateInterval = 1s;
 
 }  // namespace
@@ -33,7 +24,6 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
       receipts_(rpc_node, cluster_view, shards_),
       recovery_(rpc_node, cluster_view, shards_),
       decision_expiry_(rpc_node, cluster_view, shards_, decision_retention) {
-  register_method(&ParticipantService::take_snapshot);
   register_method(&ParticipantService::prepare_shards);
   register_method(&ParticipantService::commit_on_home);
   register_method(&ParticipantService::report_load);
@@ -84,10 +74,9 @@ Task<> ParticipantService::send_result(Task<Response> task, RpcCaller caller) {
 
 void ParticipantService::fill_report(LoopReport& report, bool has_map) {
   report.max_id_block = std::max(report.max_id_block, shards_.get_max_id_block());
-  // Without a map, no request has a snapshot, and the clock cannot follow the leading one yet.
-  if (has_map)
-    report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
+  report.oldest_snapshot = std::min(report.oldest_snapshot, executions_.find_oldest_snapshot());
   const ShardEnvironment& environment = shards_.get_environment();
+  if (has_map) report.clock = std::max<Timestamp>(environment.clock.get_timestamp(), 1);
   // A starting worker does not know yet whether its replicas have a change index.
   report.horizon_limit = report.is_starting
                              ? environment.store.get_garbage_collection_horizon()
@@ -148,77 +137,6 @@ Task<proto::ShardLoadResponse> ParticipantService::report_load(proto::ShardLoadR
   for (int index = 0; index < response.shards_size(); ++index) {
     response.mutable_shards(index)->set_size_bytes(sizes[index]);
   }
-  co_return response;
-}
-
-Task<> ParticipantService::wait_for_preparations(const proto::SnapshotRequest& request) {
-  for (const ShardId shard_id : request.shard_ids()) {
-    const auto primary = shards_.find_primary(shard_id);
-    if (!primary) continue;
-    for (const auto& predecessor :
-         primary->get_locks().find_active_transactions(request.predecessor_ids())) {
-      while (predecessor->commit.is_active()) {
-        co_await predecessor->progress.wait_for_notification(rpc_node_.get_loop());
-      }
-    }
-  }
-}
-
-// An acknowledged transaction is applied on each of its shards, which has advanced the clock, or
-// is still prepared there. So the clock covers it once the prepared transactions have ended.
-Task<proto::SnapshotResponse> ParticipantService::take_snapshot(proto::SnapshotRequest request) {
-  ShardEnvironment& environment = shards_.get_environment();
-  environment.clock.observe_timestamp(request.min_timestamp());
-  const std::vector<RelationId> relation_ids(request.relation_ids().begin(),
-                                             request.relation_ids().end());
-  if (!request.predecessor_ids().empty()) co_await wait_for_preparations(request);
-  const TimePoint start_time = environment.loop.get_time();
-  const std::shared_ptr<PrimaryTable> table = shards_.get_primary_table();
-  std::vector<std::pair<ShardId, ShardTransactionPointer>> undecided;
-  proto::SnapshotResponse response;
-  response.set_start_time_nanoseconds(start_time.time_since_epoch().count());
-  for (const ShardId shard_id : request.shard_ids()) {
-    const PrimaryTable::Entry* entry = table->find_entry(shard_id);
-    if (entry == nullptr) {
-      response.add_moved_shard_ids(shard_id);
-      continue;
-    }
-    if (request.reports_primary_age()) {
-      const uint64_t age = entry->primary->get_age().count();
-      if (!response.has_primary_age_nanoseconds() || age < response.primary_age_nanoseconds())
-        response.set_primary_age_nanoseconds(age);
-    }
-    if (request.is_announcement() || environment.undecided_counts[shard_id] == 0) continue;
-    for (auto& transaction :
-         entry->primary->get_locks().find_undecided_in_relations(relation_ids)) {
-      if (request.waits_only_for_voters() && !transaction->commit.is_undecided_voter()) continue;
-      undecided.emplace_back(shard_id, std::move(transaction));
-    }
-  }
-  const TimePoint deadline =
-      request.limits_wait() ? environment.loop.get_time() + kLimitedSnapshotWait : TimePoint::max();
-  for (const auto& [shard_id, transaction] : undecided) {
-    while (!transaction->commit.has_ended()) {
-      const TimePoint now = environment.loop.get_time();
-      if (transaction->resolution.is_home_unavailable) {
-        response.add_missed_shard_ids(shard_id);
-        break;
-      }
-      if (now >= deadline) {
-        response.set_has_wait_expired(true);
-        break;
-      }
-      co_await transaction->progress.wait_for_notification(environment.loop,
-                                                           now + kInDoubtPollInterval);
-    }
-  }
-  response.set_timestamp(environment.generate_snapshot());
-  for (const ShardId shard_id : request.shard_ids()) {
-    if (const PrimaryTable::Entry* entry = table->find_entry(shard_id))
-      co_await entry->primary->wait_for_lease(request.min_timestamp());
-  }
-  // The coordinator counts any later wait as transit time.
-  response.set_end_time_nanoseconds(environment.loop.get_time().time_since_epoch().count());
   co_return response;
 }
 

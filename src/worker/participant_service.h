@@ -9,7 +9,7 @@
 
 namespace tessera {
 
-// The transaction layer of one worker event loop. It serves snapshot rounds and the messages of
+// The transaction layer of one worker event loop. It serves the messages of
 // two-phase commit, and owns the services for statements and recovery.
 class ParticipantService {
  public:
@@ -33,9 +33,6 @@ class ParticipantService {
   Task<proto::IdRangeResponse> record_id_range(proto::IdRangeRequest request);
   Task<> update_load_rates();
   Task<proto::ShardLoadResponse> report_load(proto::ShardLoadRequest request);
-  // Waits until the predecessors of `request` are undecided or have ended on its shards.
-  Task<> wait_for_preparations(const proto::SnapshotRequest& request);
-  Task<proto::SnapshotResponse> take_snapshot(proto::SnapshotRequest request);
   // Returns null unless this loop has the shard's primary, and that has transaction `id`.
   ShardTransactionPointer find_transaction(TransactionId id, ShardId shard_id);
   TimeSlice::Mode choose_slice_mode(TransactionId id, absl::Span<const ShardId> shard_ids);

@@ -142,7 +142,7 @@ class TableSampler {
       co_return false;
     RowBuffer rows;
     std::optional<std::string> remainder = co_await store_.scan_uncached_rows(
-        table_, range, shards_.get_environment().clock.generate_timestamp(), max_row_count, rows);
+        table_, range, shards_.get_environment().generate_snapshot(), max_row_count, rows);
     for (size_t index = 0; index < rows.get_row_count(); ++index)
       offer_row(rows.get_value(index), weight);
     byte_count_ += rows.get_byte_count();
@@ -176,7 +176,7 @@ class TableSampler {
   MvccStore& store_;
   const proto::TableSampleRequest& request_;
   TimeSlice time_slice_;
-  const Timestamp start_timestamp_ = shards_.get_environment().clock.generate_timestamp();
+  const Timestamp start_timestamp_ = shards_.get_environment().generate_snapshot();
   const TimePoint commit_deadline_ = loop_.get_time() + kMaxCommitWait;
   // The same rows give the same sample, and so the same plans.
   std::mt19937_64 random_{request_.relation_id()};

@@ -6,11 +6,10 @@
 #include "changes/change_service.h"
 #include "changes/notification_relay.h"
 #include "metadata/quorum/quorum_member.h"
-#include "metadata/time/wall_clocks.h"
+#include "metadata/wall_clocks.h"
 #include "sql/executor/spill/spill_storage.h"
 #include "sql/routines/pure_calls.h"
 #include "storage/key_value_store.h"
-#include "transaction/commit_announcer.h"
 #include "worker/ceiling_service.h"
 #include "worker/checksum_service.h"
 #include "worker/participant_service.h"
@@ -26,10 +25,8 @@ constexpr Duration kMinReadStall = 500ms;
 // What one event loop of the worker owns.
 struct WorkerLoop {
   WorkerLoop(RpcNode& rpc_node, ClusterView& cluster_view, MvccStore& store,
-             const TimestampFloor& floor, Duration decision_retention,
-             std::unique_ptr<SpillStorage> loop_spill_storage)
-      : clock(rpc_node.get_loop(), &floor),
-        spill_storage(std::move(loop_spill_storage)),
+             Duration decision_retention, std::unique_ptr<SpillStorage> loop_spill_storage)
+      : spill_storage(std::move(loop_spill_storage)),
         program_runner(create_fragment_runner(spill_storage.get())),
         participant(rpc_node, cluster_view, store, clock, *program_runner, decision_retention) {}
 
@@ -48,24 +45,13 @@ struct Worker::Components {
   std::unique_ptr<RpcServer> rpc_server;
   std::unique_ptr<ClusterClient> cluster_client;
   std::unique_ptr<StorageEngine> storage;
-  TimestampFloor timestamp_floor;
   std::deque<WorkerLoop> loops;
   std::deque<DiskWatchdog> disk_watchdogs;
   std::unique_ptr<ReplicationService> replication;
   std::optional<QuorumMember> quorum_member;
 
-  void update_leading_clock(size_t loop_index) {
-    const ChangeRetention& retention =
-        loops[loop_index].participant.get_shards().get_environment().change_retention;
-    loops[loop_index].clock.set_leading_clock_offset(
-        retention.has_consumers() || cluster_client->has_change_consumers()
-            ? cluster_client->get_leading_clock_offset()
-            : Duration::min());
-  }
-
   void fill_report(size_t loop_index, LoopReport& report) {
     loops[loop_index].clock.observe_timestamp(cluster_client->get_min_clock_timestamp());
-    update_leading_clock(loop_index);
     replication->fill_report(loop_index, report);
     report.previous_first_segment_id = restart_proof->get_previous_first_segment_id();
     report.previous_frame_count = restart_proof->get_previous_frame_count();
@@ -97,14 +83,11 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
     ClusterView& cluster_view = parts.cluster_client->get_view(index);
     MvccStore& store = parts.storage->get_store(index);
     WorkerLoop& loop = parts.loops.emplace_back(
-        rpc_node, cluster_view, store, parts.timestamp_floor, options.decision_retention,
+        rpc_node, cluster_view, store, options.decision_retention,
         create_spill_storage(runtime, index, store.get_transaction_memory().get_pool()));
-    cluster_view.add_listener([&parts, index] { parts.update_leading_clock(index); });
     register_change_service(rpc_node, cluster_view, loop.participant.get_shards());
     register_notification_relay(rpc_node, cluster_view, loop.participant.get_shards());
     register_wall_clock_handler(rpc_node);
-    register_announcement_handler(rpc_node, parts.timestamp_floor,
-                                  [&loop] { return loop.clock.get_leading_time(); });
     register_checksum_service(rpc_node, cluster_view, loop.participant.get_shards());
     register_ceiling_service(rpc_node, cluster_view, loop.participant.get_shards());
     DiskWatchdog& watchdog = parts.disk_watchdogs.emplace_back(

@@ -9,7 +9,7 @@
 #include "coordinator/backup/table_copy.h"
 #include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/logical/slot_commands.h"
-#include "metadata/time/wall_clocks.h"
+#include "metadata/wall_clocks.h"
 #include "transaction/peer_groups.h"
 
 namespace tessera {

@@ -65,7 +65,7 @@ class ReplicaComparison {
   Task<int64_t> compare_shards() {
     session_.transaction.begin_statement();
     DistributedTransaction& transaction = session_.transaction.get_distributed_transaction();
-    co_await transaction.acquire_snapshot(relation_ids_, shard_ids_);
+    co_await transaction.acquire_snapshot(SnapshotKind::kStable);
     snapshot_ = transaction.get_statement_snapshot().timestamp;
     TaskGroup tasks(session_.loop.event_loop);
     for (size_t count = 0; count < kConcurrentShardCount; ++count)

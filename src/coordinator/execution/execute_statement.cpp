@@ -407,7 +407,8 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
     if (run.starts_plan() && portal.continued_command_id == 0) attempts.begin_attempt();
     run.begin_statement();
     if (run.needs_function_snapshot()) co_await acquire_function_snapshot(session, *compiled.plan);
-    if (run.fixes_transaction_snapshot()) co_await transaction.acquire_snapshot({}, {});
+    if (run.fixes_transaction_snapshot())
+      co_await transaction.acquire_snapshot(SnapshotKind::kStable);
     uint64_t row_count = 0;
     std::unique_ptr<SqlError> failure;
     try {
@@ -420,8 +421,9 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
         if (run.has_unverified_advisory_locks(locks)) co_await transaction.verify_advisory_locks();
         run.record_results(batch);
         row_count += batch.get_row_count();
-        if (!sink.try_write_rows(batch, has_more && row_count < row_limit))
-          co_await sink.finish_rows(batch);
+        if (sink.try_write_rows(batch, has_more && row_count < row_limit)) continue;
+        if (has_more) co_await transaction.stabilize_snapshot();
+        co_await sink.finish_rows(batch);
       }
       if (!run.try_record_locked_write()) {
         // The statement has had no effect, so it needs no undo.
@@ -431,7 +433,9 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
       }
       QueryProgress progress{.is_suspended = row_count == row_limit, .row_count = row_count};
       if (has_more) {
-        if (portal.use == PortalUse::kResumable) co_await run.suspend_portal();
+        if (portal.use != PortalUse::kResumable) co_return progress;
+        co_await transaction.stabilize_snapshot();
+        co_await run.suspend_portal();
         co_return progress;
       }
       progress.row_count = run.finish_execution(row_count, locks);

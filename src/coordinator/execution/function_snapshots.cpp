@@ -3,7 +3,6 @@
 #include "catalog/routines.h"
 #include "catalog/triggers.h"
 #include "coordinator/execution/execute_statement.h"
-#include "transaction/available_shards.h"
 
 namespace tessera {
 namespace {
@@ -33,7 +32,7 @@ Task<> acquire_function_snapshot(SessionContext& session, const StatementPlan& p
   if (driver.find_adopted_snapshot()) co_return;
   StatementSnapshot* inherited = session.statement->inherited_snapshot;
   if (inherited == nullptr) {
-    co_await driver.acquire_snapshot({}, kAllAvailableShards);
+    co_await driver.acquire_snapshot(SnapshotKind::kStable);
     co_return driver.adopt_statement_snapshot(driver.get_statement_snapshot());
   }
   if (plan.takes_locks) {
@@ -46,11 +45,10 @@ Task<> acquire_function_snapshot(SessionContext& session, const StatementPlan& p
     inherited->command_id = driver.get_statement_snapshot().command_id;
   }
   if (inherited->timestamp == 0) {
-    // The driver records the shards that a snapshot misses under its command id.
     const StatementRecord statement = driver.suspend_statement();
     session.transaction.resume_statement(
         {.options = statement.options, .command_id = inherited->command_id});
-    co_await driver.acquire_snapshot({}, kAllAvailableShards);
+    co_await driver.acquire_snapshot(SnapshotKind::kStable);
     *inherited = driver.get_statement_snapshot();
     session.transaction.resume_statement(statement);
   }
@@ -76,7 +74,7 @@ Task<> prepare_function_snapshot(SessionContext& session, const StatementPlan& p
 
 StatementSnapshot get_caller_snapshot(SessionContext& session) {
   const StatementDriver& driver = session.transaction.get_distributed_transaction();
-  // Only an adopted snapshot covers every shard.
+  // Only an adopted snapshot is certainly stable.
   if (const auto adopted = driver.find_adopted_snapshot()) return *adopted;
   const StatementSnapshot postponed{0, driver.get_statement_snapshot().command_id};
   const std::optional<StatementSnapshot>* command_snapshot = session.statement->command_snapshot;

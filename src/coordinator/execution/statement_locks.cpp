@@ -6,7 +6,6 @@
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/session/portal_names.h"
 #include "coordinator/state/membership_lease.h"
-#include "transaction/available_shards.h"
 
 namespace tessera {
 
@@ -62,8 +61,7 @@ Task<> acquire_portal_snapshot(SessionContext& session, StatementCompiler& compi
   session.transaction.begin_statement(/*is_last_statement=*/false);
   if (session.statement->inherited_snapshot != nullptr)
     co_await acquire_function_snapshot(session, *portal.statement->compiled->plan);
-  // The plan can be stale, so the snapshot is not limited to its relations and shards.
-  co_await transaction.acquire_snapshot({}, kAllAvailableShards);
+  co_await transaction.acquire_snapshot(SnapshotKind::kStable);
   portal.snapshot = transaction.get_statement_snapshot();
   co_await resolve_portal_names(session, portal);
 }

@@ -10,7 +10,7 @@
 #include "coordinator/session/sql_session.h"
 #include "coordinator/state/session_computation.h"
 #include "coordinator/state/session_identity.h"
-#include "metadata/time/wall_clocks.h"
+#include "metadata/wall_clocks.h"
 #include "pgwire/null_client.h"
 #include "sql/functions/quoting.h"
 #include "sql/parser/parser.h"

@@ -2,6 +2,7 @@
 
 #include "changes/resolved_timestamp.h"
 #include "coordinator/schema/access_control/role_directory.h"
+#include "transaction/real_time_order.h"
 
 namespace tessera {
 namespace {
@@ -54,13 +55,11 @@ Task<Timestamp> find_consistent_point(SessionContext& session) {
 }
 
 Task<Timestamp> fetch_current_timestamp(SessionContext& session) {
-  while (true) {
-    const auto transaction = session.loop.transaction_driver->create_transaction();
-    transaction->begin_statement({.isolation_level = IsolationLevel::kRepeatableRead});
-    co_await transaction->acquire_snapshot({}, {});
-    if (const Timestamp snapshot = transaction->get_shareable_snapshot()) co_return snapshot;
-    co_await session.transaction.sleep_for(kSlotPollInterval);
-  }
+  RealTimeOrder& order = session.transaction.get_distributed_transaction().get_order();
+  const QuorumValues bound = co_await order.wait_for_bound(order.request_round());
+  order.reveal_timestamp(bound.timestamp);
+  co_await order.wait_until_stable();
+  co_return bound.timestamp;
 }
 
 Task<Lsn> fetch_current_lsn(SessionContext& session) {

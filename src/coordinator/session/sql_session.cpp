@@ -333,7 +333,7 @@ class SqlSession final : public Session {
   // Null unless this is a replication connection.
   std::unique_ptr<ReplicationSession> replication_;
   // The portals with needs_bind_snapshot that have no snapshot yet. They get one before the next
-  // other statement, Flush or Sync, so Bind followed by its Execute needs no snapshot round.
+  // other statement, Flush or Sync, so Bind followed by its Execute does not wait for the quorum.
   std::vector<std::weak_ptr<Portal>> bound_queries_;
   // The last transaction whose snapshot a Parse or Bind has deferred in the same way.
   uint64_t deferring_transaction_number_ = 0;

@@ -156,7 +156,7 @@ void SessionTransaction::resume_statement(const StatementRecord& state) {
 
 Task<> SessionTransaction::fix_snapshot() {
   begin_statement();
-  if (is_repeatable_read()) co_await transaction_->acquire_snapshot({}, {});
+  if (is_repeatable_read()) co_await transaction_->acquire_snapshot(SnapshotKind::kStable);
 }
 
 std::unique_ptr<StatementExecution> SessionTransaction::start_plan(
@@ -201,14 +201,10 @@ Task<std::optional<Row>> SessionTransaction::run_plan_separately(
 
 Task<std::vector<Row>> SessionTransaction::read_rows_at_snapshot(
     std::shared_ptr<const StatementPlan> plan, Row parameters) {
-  co_await transaction_->acquire_snapshot({}, {});
+  co_await transaction_->acquire_snapshot(SnapshotKind::kStable);
   // SERIALIZABLE does not validate the reads of a separate transaction.
-  if (const Timestamp snapshot = transaction_->get_shareable_snapshot(); snapshot != 0)
-    co_return co_await read_rows_separately(std::move(plan), std::move(parameters), snapshot);
-  // Only this transaction knows the shards that its snapshot does not cover.
-  const auto execution = start_execution(std::move(plan), std::move(parameters), *transaction_,
-                                         /*allows_whole_statement=*/false);
-  co_return co_await read_all_rows(*execution);
+  co_return co_await read_rows_separately(std::move(plan), std::move(parameters),
+                                          transaction_->get_statement_snapshot().timestamp);
 }
 
 Task<std::vector<Row>> SessionTransaction::read_rows_separately(

@@ -23,13 +23,8 @@ uint64_t get_abandonment_version(const SessionContext& session) {
 Task<std::string> export_snapshot(SessionContext& session) {
   require_repeatable_read(session, "exporting");
   DistributedTransaction& transaction = session.transaction.get_distributed_transaction();
-  co_await transaction.acquire_snapshot({}, {});
-  const Timestamp snapshot = transaction.get_shareable_snapshot();
-  if (snapshot == 0) {
-    throw SqlError(SqlState::kSerializationFailure,
-                   "could not export the snapshot: a shard was unavailable when it was taken");
-  }
-  co_return format_snapshot_id(session, snapshot);
+  co_await transaction.acquire_snapshot(SnapshotKind::kStable);
+  co_return format_snapshot_id(session, transaction.get_shareable_snapshot());
 }
 
 std::string format_snapshot_id(const SessionContext& session, Timestamp snapshot) {
@@ -52,7 +47,7 @@ Task<> import_snapshot(SessionContext& session, std::string id) {
                    (fields.size() == 3 && absl::SimpleAtoi(fields[2], &abandonment_version))) &&
                   absl::SimpleAtoi(fields[0], &process_id) &&
                   absl::SimpleAtoi(fields[1], &snapshot) && snapshot != 0;
-  // Any other timestamp can lack the guarantees of a snapshot round, or be in the future.
+  // Any other timestamp can be unstable, or below the garbage collection horizon.
   if (is_valid) is_valid = co_await is_snapshot_in_use(session.loop, process_id, snapshot);
   if (!is_valid)
     throw SqlError(SqlState::kInvalidParameterValue, R"(invalid snapshot identifier: "{}")", id);

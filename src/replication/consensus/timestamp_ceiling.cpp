@@ -30,12 +30,14 @@ void TimestampCeiling::inherit_ceiling(Timestamp ceiling) {
   request_ceiling(ceiling);
 }
 
-Timestamp TimestampCeiling::compute_lease_ceiling(TimePoint now, Duration lease_duration) const {
-  // Snapshots can come from a worker whose wall clock is ahead.
+Timestamp TimestampCeiling::estimate_next_timestamp(TimePoint now) const {
   const Duration age = std::min(now - highest_use_time_, kCeilingIdleTimeout);
-  const Timestamp timestamp =
-      std::max(highest_used_timestamp_ + age.count(), clock_.generate_timestamp());
-  return std::clamp(timestamp + lease_duration.count(), inherited_ceiling_, requested_ceiling_);
+  return std::max(highest_used_timestamp_ + age.count(), clock_.get_timestamp());
+}
+
+Timestamp TimestampCeiling::compute_lease_ceiling(TimePoint now, Duration lease_duration) const {
+  return std::clamp(estimate_next_timestamp(now) + lease_duration.count(), inherited_ceiling_,
+                    requested_ceiling_);
 }
 
 void TimestampCeiling::use_ceiling(Timestamp timestamp, TimePoint now) {
@@ -51,7 +53,7 @@ void TimestampCeiling::use_ceiling(Timestamp timestamp, TimePoint now) {
 
 void TimestampCeiling::handle_tick(TimePoint now) {
   if (is_idle(now)) return;
-  const Timestamp timestamp = std::max(highest_used_timestamp_, clock_.generate_timestamp());
+  const Timestamp timestamp = estimate_next_timestamp(now);
   if (timestamp + kCeilingHeadroom > requested_ceiling_)
     request_ceiling(compute_next_ceiling(timestamp));
 }

@@ -31,6 +31,9 @@ class TimestampCeiling {
   }
 
  private:
+  // The clock stands still between requests, whose timestamps follow the wall time.
+  [[nodiscard]] Timestamp estimate_next_timestamp(TimePoint now) const;
+
   LogWriter& log_writer_;
   HybridClock& clock_;
   Callback request_flush_;

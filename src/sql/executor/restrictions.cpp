@@ -17,11 +17,6 @@ bool has_subquery(const ExpressionPtr& expression) {
                         expression->contains_kind(ExpressionKind::kInSubquery));
 }
 
-bool uses_subquery(const ColumnRestriction& restriction) {
-  return restriction.subquery_index || has_subquery(restriction.equal_array) ||
-         std::ranges::any_of(restriction.equal_values, has_subquery);
-}
-
 bool is_integer_range(const ColumnRestriction* restriction, TypeId column_type) {
   return restriction != nullptr && restriction->lower_bound && restriction->upper_bound &&
          is_integer_type(column_type);
@@ -136,23 +131,20 @@ bool can_omit_shards(const ScanNode& scan) {
                           relation.columns[relation.placement.distribution_column].type.id);
 }
 
-ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
-                        bool has_subquery_results) {
+ShardList select_shards(const ScanNode& scan, ExecutionContext& context) {
   const RelationDescriptor& relation = *scan.relation;
   ShardList shards;
   if (relation.is_hash_distributed()) {
     const uint32_t column_index = relation.placement.distribution_column;
     const ColumnRestriction* restriction = find_restriction(scan, column_index);
-    if (restriction != nullptr && (has_subquery_results || !uses_subquery(*restriction)) &&
-        has_values(restriction, context)) {
+    if (restriction != nullptr && has_values(restriction, context)) {
       try {
         for (const Value& value :
              evaluate_equal_values(*restriction, relation.columns[column_index].type.id, context)) {
           shards.push_back(get_shard_for_value(value, context.shard_count));
         }
       } catch (const SqlError&) {
-        // Without subquery results, the call that has them decides.
-        if (has_subquery_results && !is_never_true(scan.filter, context)) throw;
+        if (!is_never_true(scan.filter, context)) throw;
       }
     } else if (const auto values =
                    list_range_values(restriction, relation.columns[column_index].type.id,

@@ -46,9 +46,7 @@ bool can_omit_shards(const ScanNode& scan);
 
 // Returns the shards that can have rows for `scan`, in ascending order. If there are none, returns
 // one anyway, which checks the relation's version and produces the aggregates of no rows.
-// A restriction that uses a subquery or a variable is ignored unless `has_subquery_results`.
-ShardList select_shards(const ScanNode& scan, ExecutionContext& context,
-                        bool has_subquery_results = true);
+ShardList select_shards(const ScanNode& scan, ExecutionContext& context);
 
 // Returns the values between the bounds of `restriction`, which can be null, if it is a range of at
 // most `max_value_count` integers.

@@ -105,6 +105,14 @@ class ShardStream {
 
 class LockAttempts;
 
+enum class SnapshotKind : uint8_t {
+  // Its timestamp is known, and it has no commit that starts after the client's next response.
+  kStable,
+  // For a statement whose only effect is its result. The requests do not wait for the timestamp
+  // quorum, and are repeated if their snapshot turns out to be too low.
+  kHinted,
+};
+
 // A coordinator's access to the shards for one statement of one transaction.
 class ShardDispatcher {
  public:
@@ -113,13 +121,10 @@ class ShardDispatcher {
   [[nodiscard]] virtual uint32_t get_shard_count() const = 0;
   // Returns ClusterMap::lost_id_block.
   [[nodiscard]] virtual uint64_t get_lost_id_block() const { return 0; }
-  // Fixes the statement's snapshot for reading `relations` on `shard_ids`. It must precede the
-  // first request, unless the whole statement opens at most one cursor on one shard: that cursor
-  // then takes the snapshot on the worker.
-  virtual Task<> acquire_snapshot(std::span<const RelationId> relations,
-                                  std::span<const ShardId> shard_ids) = 0;
-  // For NOWAIT: the statement's acquire_snapshot avoids a long wait for a commit that is in doubt.
-  virtual void limit_snapshot_wait() {}
+  // Gives the statement a snapshot of all shards. It must precede the first request, unless the
+  // whole statement opens at most one cursor on one shard: that cursor then takes the snapshot on
+  // the worker.
+  virtual Task<> acquire_snapshot(SnapshotKind kind) = 0;
   // Sends `request`. Several streams can be open at once, and requests with takes_locks can be
   // pipelined: a shard starts them in order, but they interleave when one of them waits.
   virtual std::unique_ptr<ShardStream> start_request(ShardRequest request) = 0;

@@ -117,15 +117,11 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
   return collect_global_entry_changes(std::move(stream), has_ordered_rows, context);
 }
 
-Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context) {
-  std::vector<RelationId> relation_ids;
-  const auto add_relation = [&](RelationId id) {
-    if (std::ranges::count(relation_ids, id) == 0) relation_ids.push_back(id);
-  };
-  for (const ScanNode* scan : context.plan->scans) add_relation(scan->relation->id);
-  for (const RelationId id : context.plan->joined_relation_ids) add_relation(id);
-  if (context.plan->has_nowait_lock) context.dispatcher->limit_snapshot_wait();
-  co_await context.dispatcher->acquire_snapshot(relation_ids, shards);
+Task<> acquire_statement_snapshot(ExecutionContext& context) {
+  // Other sessions can observe a wait for a lock, or the call of a session function.
+  const bool has_only_result = !context.plan->takes_locks && !context.plan->has_session_calls;
+  return context.dispatcher->acquire_snapshot(has_only_result ? SnapshotKind::kHinted
+                                                              : SnapshotKind::kStable);
 }
 
 Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context) {

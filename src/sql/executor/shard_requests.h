@@ -22,8 +22,8 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
 std::vector<ShardInput> encode_inserted_row(const RoutedInsertNode& insert,
                                             std::span<const Value> row, uint32_t shard_count);
 
-// Fixes the snapshot for all the relations of the statement on `shards`.
-Task<> acquire_statement_snapshot(std::span<const ShardId> shards, ExecutionContext& context);
+// Calls ShardDispatcher::acquire_snapshot with the kind that the plan allows.
+Task<> acquire_statement_snapshot(ExecutionContext& context);
 
 // For a tree that will not be read: throws kStalePlan if one of its relations has changed.
 Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context);

@@ -92,7 +92,8 @@ class PlanExecution final : public StatementExecution {
           ((excludes_suspension_ && !plan_->takes_locks) || can_suspend_plan(*plan_));
       if (plan_->has_stable_user_calls || plan_->has_triggers)
         co_await context_.services->prepare_function_snapshot(*plan_);
-      if (plan_->has_several_cursors || can_read_after_suspension()) co_await acquire_snapshot();
+      if (plan_->has_several_cursors || can_read_after_suspension())
+        co_await acquire_statement_snapshot(context_);
       if (!plan_->subqueries.empty()) {
         subqueries_ = std::make_unique<SubqueryRunner>(context_);
         context_.subplan_runner = subqueries_.get();
@@ -191,29 +192,6 @@ class PlanExecution final : public StatementExecution {
       has_more = co_await root_->read_batch(batch, kBatchRowCount);
     }
     root_ = create_spool_operator(result_buffer_->get_spool(), column_count, context_);
-  }
-
-  // Covers every shard that a scan can select, whatever the subqueries return.
-  Task<> acquire_snapshot() {
-    ShardList shards;
-    for (const ScanNode* scan : plan_->scans) {
-      ShardList scanned_shards;
-      try {
-        co_await ComputationStep(context_, [&] {
-          scanned_shards = select_shards(*scan, context_, /*has_subquery_results=*/false);
-        });
-      } catch (const SqlError&) {
-        // The scan's Gather raises the same error if it runs, and then reads no shard.
-        scanned_shards = {get_first_shard(*scan->relation)};
-      }
-      if (scanned_shards.size() == context_.shard_count) {
-        shards = std::move(scanned_shards);
-        break;
-      }
-      const ShardList earlier_shards = std::exchange(shards, {});
-      std::ranges::set_union(earlier_shards, scanned_shards, std::back_inserter(shards));
-    }
-    co_await acquire_statement_snapshot(shards, context_);
   }
 
   std::shared_ptr<const StatementPlan> plan_;

@@ -133,7 +133,6 @@ class PlanFinalizer {
     if (const auto* lock = std::get_if<LockNode>(&operation);
         lock != nullptr && lock->policy.wait_policy == LockWaitPolicy::kNoWait) {
       last_nowait_relation_id_ = find_scan(node)->relation->id;
-      plan_.has_nowait_lock = true;
     }
     JoinDefinition* join = find_join(operation);
     has_fragment_join_ |= join != nullptr && is_in_fragment;
@@ -279,7 +278,6 @@ class PlanFinalizer {
     };
     if (is_nowait(relation) || std::ranges::any_of(fragment.joined_relations, is_nowait)) {
       limit_commit_waits(fragment);
-      plan_.has_nowait_lock = true;
     }
     plan_.takes_locks |= fragment.takes_locks;
     fragment.writes_rows = std::holds_alternative<InsertNode>(root.operation) ||
@@ -295,7 +293,6 @@ class PlanFinalizer {
     }
     for (const auto& joined_relation : fragment.joined_relations) {
       add_relation(joined_relation);
-      plan_.joined_relation_ids.push_back(joined_relation->id);
     }
     return fragment;
   }

@@ -578,15 +578,12 @@ struct StatementPlan : StatementDefinition {
   std::vector<uint32_t> subquery_order;
   // The first Scan of every Gather, which selects its shards.
   std::vector<const ScanNode*> scans;
-  // The relations of the other Scans below a Gather or KeyedGather.
-  std::vector<RelationId> joined_relation_ids;
   // The GlobalEntriesNode for each index id and value of `takes_locks` that the statement can need.
   std::map<std::pair<RelationId, bool>, Fragment> global_entry_fragments;
   // The statement writes or locks rows.
   bool takes_locks = false;
   // The statement opens several cursors, even if it reads only one shard.
   bool has_several_cursors = false;
-  bool has_nowait_lock = false;
   bool has_session_calls = false;
   // One of them is volatile.
   bool has_volatile_session_calls = false;

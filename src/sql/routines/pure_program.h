@@ -89,10 +89,7 @@ class PureProgram final : SessionServices, ShardDispatcher {
   std::unique_ptr<RowSource> open_copy_source() override;
   [[nodiscard]] TimePoint get_time() const override { return {}; }
   [[nodiscard]] uint32_t get_shard_count() const override { return 1; }
-  Task<> acquire_snapshot(std::span<const RelationId> /*relations*/,
-                          std::span<const ShardId> /*shard_ids*/) override {
-    co_return;
-  }
+  Task<> acquire_snapshot(SnapshotKind /*kind*/) override { co_return; }
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override;
   Task<> yield_if_needed() override;
 

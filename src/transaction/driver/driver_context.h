@@ -4,7 +4,6 @@
 
 #include "metadata/cluster_client.h"
 #include "sql/executor/lock_attempts.h"
-#include "transaction/commit_announcer.h"
 #include "transaction/driver/loop_shards.h"
 #include "transaction/driver/snapshot_validity.h"
 
@@ -38,12 +37,9 @@ struct DriverContext {
   RpcNode& rpc_node;
   ClusterView& cluster_view;
   UniqueIdAllocator& id_allocator;
-  CommitAnnouncer announcer;
   uint64_t last_execution_id = 0;
   // The snapshots in use, which hold back garbage collection.
   absl::btree_multiset<Timestamp> snapshots;
-  // A moving average of the time for which snapshots needed acknowledgements to be delayed.
-  Duration snapshot_duration = 1ms;
   SnapshotValidity snapshot_validity{};
   LoopShardsCache loop_shards{};
   LockAttempts lock_attempts{loop};

@@ -87,10 +87,8 @@ struct TransactionRecord {
   Timestamp snapshot = 0;
   // The entry in DriverContext::snapshots, or 0.
   Timestamp oldest_snapshot = 0;
-  // Sorted. `snapshot` can miss acknowledged commits on these shards, so they cannot be used.
-  std::vector<ShardId> missed_shard_ids;
-  // The same for the StatementSnapshots of READ COMMITTED, by their command ids.
-  absl::btree_map<uint32_t, std::vector<ShardId>> statement_missed_shard_ids;
+  // The generation of the timestamp quorum in which `oldest_snapshot` was taken.
+  uint64_t snapshot_generation = 0;
   absl::btree_map<ShardId, ParticipantShard> participants;
   bool is_serializable = false;
   absl::btree_map<ShardId, ReadSet> read_sets;
@@ -100,6 +98,8 @@ struct TransactionRecord {
   absl::btree_map<RelationId, uint32_t> creation_command_ids;
   // Transactions that were committing when this one took a row lock over from them, and theirs.
   std::vector<TransactionId> predecessor_ids;
+  // DriverSession::latest_timestamp covers the commits of this many of them.
+  size_t observed_predecessor_count = 0;
   // The shard of each speculative increment, in statement order.
   absl::InlinedVector<ShardId, 4> speculative_shard_ids;
   // The shards that have been asked for an advisory lock.
@@ -144,7 +144,7 @@ struct DriverSession {
   uint64_t transaction_number = 0;
   uint32_t last_command_id = 0;
   // The highest timestamp that the session has seen. Its later reads and commits are above it.
-  // It is the snapshot of a round that reaches no shard, so it is never 0, which means no snapshot.
+  // It can become a snapshot, so it is never 0, which means no snapshot.
   Timestamp latest_timestamp = 1;
   absl::InlinedVector<RequestStream*, 2> streams;
   // Notified by results and by cancellation.
@@ -205,6 +205,7 @@ struct DriverSession {
   void retain_snapshot(Timestamp snapshot) {
     if (transaction.oldest_snapshot != 0) return;
     transaction.oldest_snapshot = snapshot;
+    transaction.snapshot_generation = context.cluster_view.get_quorum().get_generation_number();
     context.snapshots.insert(snapshot);
   }
   void release_snapshot() {

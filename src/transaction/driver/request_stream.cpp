@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/prefetch.h"
 #include "transaction/driver/commit_protocol.h"
 #include "transaction/driver/read_check.h"
-#include "transaction/driver/snapshot_round.h"
+#include "transaction/driver/snapshots.h"
 #include "transaction/peer_groups.h"
 #include "transaction/request_shards.h"
 
@@ -21,25 +22,6 @@ constexpr size_t kMaxWithheldByteCount = size_t{1} << 20;
 
 bool is_refusal(const SqlError& error) {
   return error.sqlstate == SqlState::kNotPrimary || error.sqlstate == SqlState::kShardDraining;
-}
-
-// Returns null if the snapshot of `snapshot_command_id` covers all shards, or if that id is 0.
-const std::vector<ShardId>* find_missed_shards(const TransactionRecord& transaction,
-                                               uint32_t snapshot_command_id) {
-  const auto entry = transaction.statement_missed_shard_ids.find(snapshot_command_id);
-  return entry == transaction.statement_missed_shard_ids.end() ? nullptr : &entry->second;
-}
-
-void reject_missed_shards(std::span<const ShardInput> shards,
-                          std::span<const ShardId> missed_shard_ids) {
-  for (const ShardInput& shard : shards) {
-    if (std::ranges::binary_search(missed_shard_ids, shard.shard_id)) {
-      throw SqlError(SqlState::kSerializationFailure,
-                     "could not serialize access: shard {} was unavailable when the "
-                     "transaction took its snapshot",
-                     shard.shard_id);
-    }
-  }
 }
 
 // An empty ExecuteRequest with the buffers of the thread's previous one. It must not exist across a
@@ -125,14 +107,20 @@ RequestStream::RequestStream(DriverSession& session, ShardRequest request,
   session.streams.push_back(this);
   if (request_.takes_locks && !is_rollback_) choose_undo_mark();
   request_round();
+  if (session.statement.hinted_snapshot && !request_.takes_locks) {
+    hinted_snapshot_ = session.statement.hinted_snapshot;
+    snapshot_ = hinted_snapshot_->timestamp;
+  }
+  TESSERA_CHECK(!session.statement.hinted_snapshot || hinted_snapshot_ || request_.program.empty(),
+                "command {} locks rows at a hinted snapshot", command_id_);
   needs_snapshot_ = session.statement.options.isolation_level != IsolationLevel::kReadCommitted &&
-                    !request_.program.empty() &&
-                    (snapshot_ == 0 || !session.transaction.missed_shard_ids.empty());
+                    !request_.program.empty() && snapshot_ == 0;
+  if (snapshot_ == 0 && !needs_snapshot_ && !request_.takes_locks && !request_.program.empty())
+    read_round_ = session.request_statement_round();
   // Otherwise read_batch sends the request, after the snapshot or the earlier requests.
   const bool can_send = !needs_snapshot_ && !waits_for_bound_ && !follows_refused_call() &&
                         session.context.snapshot_validity.try_use_snapshot(
-                            session.context.cluster_view.get_map(), snapshot_) &&
-                        find_missed_shards(session.transaction, snapshot_command_id_) == nullptr;
+                            session.context.cluster_view.get_map(), snapshot_);
   if (reads_all_shards_) {
     if (can_send && try_send_to_all_loops()) return;
     request_.shards.resize(shard_count_);
@@ -616,14 +604,11 @@ Task<bool> RequestStream::receive_batch(std::string& batch) {
   if (transaction_number_ != session_.transaction_number) {
     throw SqlError(SqlState::kInvalidCursorState, "the statement's transaction has ended");
   }
-  if (std::exchange(needs_snapshot_, false)) {
+  if (std::exchange(needs_snapshot_, false))
     snapshot_ = co_await acquire_transaction_snapshot(session_);
-    reject_missed_shards(request_.shards, session_.transaction.missed_shard_ids);
-  }
-  if (const auto* shard_ids = find_missed_shards(session_.transaction, snapshot_command_id_))
-    reject_missed_shards(request_.shards, *shard_ids);
   if (std::exchange(waits_for_bound_, false)) co_await session_.wait_for_bound(round_);
   if (!request_.shards.empty()) send_calls(std::exchange(request_.shards, {}));
+  if (hinted_snapshot_ || read_round_ != 0) co_await confirm_read();
   while (!calls_.empty() && (withheld_batches_.empty() || withholding_budget_ > 0)) {
     const TimePoint wait_start_time = session_.context.loop.get_time();
     CallPointer call = take_finished_call();
@@ -633,6 +618,9 @@ Task<bool> RequestStream::receive_batch(std::string& batch) {
     RpcResult<proto::ExecuteResponse> result = std::move(*call->result);
     call->result.reset();
     can_commit_ = false;
+    if (try_repeat_read(*call, result)) continue;
+    if (snapshot_ != 0 && !is_rollback_ && !call->can_commit)
+      check_snapshot_generation(session_, snapshot_);
     if (result.error && result.error->cause == ErrorCause::kChangedRow && !calls_.empty()) {
       recheck_error_ = std::move(result.error);
       withheld_batches_.clear();
@@ -686,6 +674,40 @@ Task<bool> RequestStream::receive_batch(std::string& batch) {
   batch = std::move(withheld_batches_.front());
   withheld_batches_.pop_front();
   co_return true;
+}
+
+// It precedes the wait for the calls, because the bound of a round is kept only for a short time.
+Task<> RequestStream::confirm_read() {
+  if (!hinted_snapshot_) {
+    min_worker_snapshot_ = (co_await session_.wait_for_bound(read_round_)).timestamp;
+    read_round_ = 0;
+    co_return;
+  }
+  const Timestamp snapshot = co_await confirm_snapshot(session_, *hinted_snapshot_);
+  hinted_snapshot_.reset();
+  if (std::exchange(snapshot_, snapshot) == snapshot) co_return;
+  count_repeated_read();
+  std::vector<ShardInput> shards;
+  for (const CallPointer& call : std::exchange(calls_, {})) {
+    call->stream = nullptr;
+    if (!call->result || call->result->response.has_more()) cancel_call(*call);
+    call->expand_shards();
+    std::ranges::move(call->list_inputs(), std::back_inserter(shards));
+  }
+  if (!reads_all_shards_ || !try_send_to_all_loops()) send_calls(std::move(shards));
+}
+
+bool RequestStream::try_repeat_read(Call& call, const RpcResult<proto::ExecuteResponse>& result) {
+  const Timestamp snapshot =
+      result.error ? result.error->read_timestamp : result.response.snapshot();
+  // Without a snapshot, the result depends on no row.
+  if (snapshot == 0 || snapshot >= min_worker_snapshot_) return false;
+  count_repeated_read();
+  if (result.response.has_more()) cancel_call(call);
+  session_.observe_timestamp(min_worker_snapshot_);
+  call.expand_shards();
+  send_calls(call.list_inputs());
+  return true;
 }
 
 void RequestStream::record_reads(Call& call, const proto::ExecuteResponse& response) {

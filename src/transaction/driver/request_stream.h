@@ -96,6 +96,10 @@ class RequestStream final : public ShardStream {
   // differs from the cluster map.
   bool try_send_to_all_loops();
   void add_loop_shards(const LoopShards& loop, proto::ExecuteRequest& request) const;
+  // Waits for the round that runs beside a read, and repeats the calls at a hint below its bound.
+  Task<> confirm_read();
+  // Repeats `call` if the worker has taken a snapshot below the bound. Returns false otherwise.
+  bool try_repeat_read(Call& call, const RpcResult<proto::ExecuteResponse>& result);
   void record_reads(Call& call, const proto::ExecuteResponse& response);
   // Removes the rows that the read has delivered before a failure, and starts its next call.
   void advance_read(Call& call, proto::ExecuteResponse& response);
@@ -138,6 +142,12 @@ class RequestStream final : public ShardStream {
   uint32_t command_id_;
   uint32_t snapshot_command_id_;
   Timestamp snapshot_;
+  // Until confirm_read: the source of `snapshot_` if that is a hint, and the round for a read whose
+  // worker takes the snapshot.
+  std::shared_ptr<HintedSnapshot> hinted_snapshot_;
+  RoundNumber read_round_ = 0;
+  // The bound of that round.
+  Timestamp min_worker_snapshot_ = 0;
   bool reads_all_shards_;
   size_t shard_count_;
   // The undo mark that the shards record before the request, or roll back to. 0 means none.
@@ -155,7 +165,7 @@ class RequestStream final : public ShardStream {
   std::unique_ptr<SqlError> recheck_error_;
   // A request that can commit is outstanding, so only its answer may end the stream.
   bool can_commit_ = false;
-  // The transaction's snapshot must be taken or checked before the request is sent.
+  // The transaction's snapshot must be taken before the request is sent.
   bool needs_snapshot_ = false;
   // For a request that takes or verifies locks, or is not at a snapshot for another reason: the round
   // whose bound the primaries' ceilings must reach. Otherwise 0.

@@ -3,14 +3,13 @@
 
 #include "metadata/id_block_allocator.h"
 #include "runtime/task_group.h"
-#include "transaction/available_shards.h"
 #include "transaction/driver/abort_notice.h"
 #include "transaction/driver/commit_protocol.h"
 #include "transaction/driver/id_assignment.h"
 #include "transaction/driver/probe_forwarding.h"
 #include "transaction/driver/read_check.h"
 #include "transaction/driver/request_stream.h"
-#include "transaction/driver/snapshot_round.h"
+#include "transaction/driver/snapshots.h"
 #include "transaction/driver/transaction_adopter.h"
 #include "transaction/peer_groups.h"
 #include "transaction/shard_choice.h"
@@ -146,19 +145,11 @@ class DriverTransaction final : public DistributedTransaction {
     session_.throw_if_canceled();
   }
 
-  void limit_snapshot_wait() override { session_.statement.is_nowait = true; }
-
-  Task<> acquire_snapshot(std::span<const RelationId> relations,
-                          std::span<const ShardId> shard_ids) override {
-    if (session_.statement.snapshot_command_id != 0) co_return;
-    if (session_.statement.options.isolation_level != IsolationLevel::kReadCommitted) {
-      session_.statement.snapshot = co_await acquire_transaction_snapshot(session_);
-    } else if (std::ranges::equal(shard_ids, kAllAvailableShards)) {
-      session_.statement.snapshot = co_await collect_available_snapshot(session_);
-    } else {
-      session_.statement.snapshot = co_await collect_snapshot(session_, relations, shard_ids);
-    }
+  Task<> acquire_snapshot(SnapshotKind kind) override {
+    return tessera::acquire_snapshot(session_, kind);
   }
+
+  Task<> stabilize_snapshot() override { return tessera::stabilize_snapshot(session_); }
 
   LockAttempts* find_lock_attempts() override {
     const StatementRecord& statement = session_.statement;
@@ -169,7 +160,7 @@ class DriverTransaction final : public DistributedTransaction {
   }
 
   [[nodiscard]] Timestamp get_shareable_snapshot() const override {
-    return session_.transaction.missed_shard_ids.empty() ? session_.transaction.snapshot : 0;
+    return session_.transaction.snapshot;
   }
 
   void adopt_snapshot(Timestamp snapshot) override {
@@ -180,22 +171,20 @@ class DriverTransaction final : public DistributedTransaction {
 
   [[nodiscard]] StatementSnapshot get_statement_snapshot() const override {
     const StatementRecord& statement = session_.statement;
-    return {statement.snapshot, statement.snapshot_command_id != 0 ? statement.snapshot_command_id
-                                                                   : statement.command_id};
+    const HintedSnapshot* hinted = statement.hinted_snapshot.get();
+    return {
+        hinted != nullptr && hinted->round == 0 ? hinted->timestamp : statement.snapshot,
+        statement.snapshot_command_id != 0 ? statement.snapshot_command_id : statement.command_id};
   }
 
   void adopt_statement_snapshot(StatementSnapshot snapshot) override {
     session_.statement.snapshot = snapshot.timestamp;
+    session_.statement.hinted_snapshot.reset();
     session_.statement.snapshot_command_id = snapshot.command_id;
   }
 
   void adopt_snapshot_timestamp(StatementSnapshot snapshot) override {
-    const uint32_t command_id = session_.statement.command_id;
-    auto& missed_shard_ids = session_.transaction.statement_missed_shard_ids;
-    if (const auto entry = missed_shard_ids.find(snapshot.command_id);
-        entry != missed_shard_ids.end())
-      missed_shard_ids.insert_or_assign(command_id, std::vector(entry->second));
-    adopt_statement_snapshot({snapshot.timestamp, command_id});
+    adopt_statement_snapshot({snapshot.timestamp, session_.statement.command_id});
   }
 
   [[nodiscard]] std::optional<StatementSnapshot> find_adopted_snapshot() const override {
@@ -632,12 +621,11 @@ Task<> add_activity(RpcPeer& peer, ShardId shard_id, proto::ActivityResponse& ac
 class LoopTransactionDriver final : public TransactionDriver {
  public:
   LoopTransactionDriver(RpcNode& rpc_node, ClusterView& cluster_view,
-                        UniqueIdAllocator& id_allocator, TimestampFloor& floor)
+                        UniqueIdAllocator& id_allocator)
       : context_{.loop = rpc_node.get_loop(),
                  .rpc_node = rpc_node,
                  .cluster_view = cluster_view,
-                 .id_allocator = id_allocator,
-                 .announcer = {rpc_node, cluster_view, floor}} {
+                 .id_allocator = id_allocator} {
     register_id_assignment_handler(rpc_node, id_allocator);
     register_status_relay(rpc_node, cluster_view);
     rpc_node.register_handler<proto::DeadlockProbe>(
@@ -697,9 +685,8 @@ class LoopTransactionDriver final : public TransactionDriver {
 
 std::unique_ptr<TransactionDriver> create_transaction_driver(RpcNode& rpc_node,
                                                              ClusterView& cluster_view,
-                                                             UniqueIdAllocator& id_allocator,
-                                                             TimestampFloor& floor) {
-  return std::make_unique<LoopTransactionDriver>(rpc_node, cluster_view, id_allocator, floor);
+                                                             UniqueIdAllocator& id_allocator) {
+  return std::make_unique<LoopTransactionDriver>(rpc_node, cluster_view, id_allocator);
 }
 
 }  // namespace tessera

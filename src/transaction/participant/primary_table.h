@@ -43,7 +43,6 @@ class PrimaryTable {
     return is_current() && !entries_.empty() &&
            entries_.front().primary->has_shared_lease(timestamp);
   }
-  [[nodiscard]] size_t get_entry_count() const { return entries_.size(); }
   // True only if every entry accepts the relation's version, and had it at `snapshot`. Requires
   // is_current.
   bool has_relation(RelationVersion relation, Timestamp snapshot);

@@ -40,9 +40,9 @@ void fill_report(TestNode& node, size_t loop_index, LoopReport& report) {
   }
   report.sync_delay = node.sync_delay;
   report.is_active |= node.sync_delay > Duration::zero();
-  report.oldest_snapshot = node.role == NodeRole::kWorker
-                               ? node.process->get_loop(loop_index).get_wall_time()
-                               : node.oldest_snapshot;
+  report.oldest_snapshot = node.oldest_snapshot;
+  if (node.role == NodeRole::kWorker)
+    report.clock = node.process->get_loop(loop_index).get_wall_time();
 }
 
 proto::ShardLoadResponse describe_loads(const TestNode& node, const ClusterView& view) {

@@ -16,7 +16,7 @@ struct ReplicationCluster::WorkerRole {
     for (size_t index = 0; index < process.get_loop_count(); ++index) {
       EventLoop& loop = process.get_loop(index);
       MvccStore& store = storage->get_store(index);
-      HybridClock& clock = clocks.emplace_back(loop);
+      HybridClock& clock = clocks.emplace_back();
       RpcNode& rpc_node = rpc_server->get_node(index);
       contexts.push_back({rpc_node, views.emplace_back(rpc_node), store, clock,
                           [&, node_id](ShardId shard_id, Replica& replica) {

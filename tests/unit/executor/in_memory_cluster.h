@@ -71,9 +71,8 @@ struct StatementTrace {
     bool is_whole_statement = false;
   };
   std::vector<Request> requests;
-  // The shards of acquire_snapshot, if it was called.
-  std::optional<std::vector<ShardId>> snapshot_shards;
-  std::vector<RelationId> snapshot_relations;
+  // The argument of acquire_snapshot, if it was called.
+  std::optional<SnapshotKind> snapshot_kind;
   size_t cursor_count = 0;
   size_t read_row_count = 0;
   // In the order of lock_row calls.
@@ -122,12 +121,10 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
 
   [[nodiscard]] uint32_t get_shard_count() const override { return shard_count_; }
 
-  Task<> acquire_snapshot(std::span<const RelationId> relations,
-                          std::span<const ShardId> shard_ids) override {
-    check_contract(!trace.snapshot_shards, "second snapshot");
+  Task<> acquire_snapshot(SnapshotKind kind) override {
+    check_contract(!trace.snapshot_kind, "second snapshot");
     check_contract(trace.requests.empty(), "snapshot after a request");
-    trace.snapshot_shards.emplace(shard_ids.begin(), shard_ids.end());
-    trace.snapshot_relations.assign(relations.begin(), relations.end());
+    trace.snapshot_kind = kind;
     co_return;
   }
 
@@ -241,10 +238,7 @@ class InMemoryCluster final : public ShardDispatcher, public SessionServices {
                                            std::vector<KeyRange> ranges) override {
       StatementTrace& trace = cluster_.trace;
       const bool is_first_cursor = ++trace.cursor_count == 1;
-      check_contract(trace.snapshot_shards
-                         ? std::ranges::binary_search(*trace.snapshot_shards, shard_id) &&
-                               std::ranges::count(trace.snapshot_relations, relation_id) == 1
-                         : is_first_cursor || has_own_snapshot_,
+      check_contract(trace.snapshot_kind || is_first_cursor || has_own_snapshot_,
                      "cursor is not covered by a snapshot");
       for (size_t index = 1; index < ranges.size(); ++index) {
         check_contract(ranges[index - 1].start < ranges[index].start &&

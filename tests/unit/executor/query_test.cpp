@@ -16,7 +16,7 @@ TEST_F(QueryTest, ReadsOneRowInOneRequestWithoutASnapshot) {
   ASSERT_EQ(trace_.requests.size(), 1);
   EXPECT_EQ(trace_.requests[0].shards.size(), 1);
   EXPECT_TRUE(trace_.requests[0].is_whole_statement);
-  EXPECT_FALSE(trace_.snapshot_shards);
+  EXPECT_FALSE(trace_.snapshot_kind);
   EXPECT_EQ(trace_.read_row_count, 1);
 }
 
@@ -121,11 +121,9 @@ TEST_F(QueryTest, ReadsAllSubqueriesAtOneSnapshot) {
   catalog_.create_table("CREATE TABLE totals (total int)", std::nullopt);
   run_sql("INSERT INTO totals VALUES (2100)");
   EXPECT_EQ(run_sql("SELECT (SELECT sum(quantity) FROM items) - (SELECT total FROM totals)"), "0");
-  EXPECT_EQ(trace_.snapshot_shards.value().size(), 8);
-  EXPECT_EQ(trace_.snapshot_relations.size(), 2);
+  EXPECT_EQ(trace_.snapshot_kind, SnapshotKind::kHinted);
   EXPECT_EQ(run_sql("SELECT (SELECT total FROM totals) + (SELECT count(*) FROM totals)"), "2101");
-  EXPECT_THAT(trace_.snapshot_shards.value(),
-              testing::ElementsAre(TestCatalog::kUndistributedShard));
+  EXPECT_EQ(trace_.snapshot_kind, SnapshotKind::kHinted);
 }
 
 TEST_F(QueryTest, PassesSubqueryResultsToFragments) {

@@ -39,7 +39,7 @@ TEST_F(WriteTest, SendsSingleShardWritesAsWholeStatements) {
     EXPECT_EQ(affected_row_count_, 1);
     ASSERT_EQ(trace_.requests.size(), 1);
     EXPECT_TRUE(trace_.requests[0].is_whole_statement && trace_.requests[0].takes_locks);
-    EXPECT_FALSE(trace_.snapshot_shards);
+    EXPECT_FALSE(trace_.snapshot_kind);
   }
   EXPECT_EQ(run_sql("SELECT count(*) FROM items"), "20");
 }

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "common/timestamp_floor.h"
 #include "simulation/runtime/simulator.h"
 #include "transaction/distributed_transaction.h"
 #include "unit/transaction/scripted_quorum_client.h"
@@ -117,9 +116,8 @@ class DriverTest : public testing::Test {
   ClusterView view_{node_, std::make_unique<ScriptedQuorumClient>(node_.get_loop())};
   ScriptedQuorumClient& quorum_ = static_cast<ScriptedQuorumClient&>(view_.get_quorum());
   SequentialIdAllocator id_allocator_;
-  TimestampFloor floor_;
   std::unique_ptr<TransactionDriver> driver_ =
-      create_transaction_driver(node_, view_, id_allocator_, floor_);
+      create_transaction_driver(node_, view_, id_allocator_);
   std::unique_ptr<DistributedTransaction> transaction_;
   uint32_t savepoint_id_ = 0;
 };
@@ -135,7 +133,7 @@ TEST_F(DriverTest, UndoWaitsForAShardThatHasNotRespondedToTheWrite) {
 
 TEST_F(DriverTest, ResumedStatementHasItsOwnCommandIdSnapshotAndOptions) {
   transaction_->begin_statement({.lock_timeout = 7s});
-  ASSERT_EQ(poll_outcome(start_task(transaction_->acquire_snapshot({}, {}))), "ok");
+  ASSERT_EQ(poll_outcome(start_task(transaction_->acquire_snapshot(SnapshotKind::kStable))), "ok");
   const StatementRecord outer = transaction_->suspend_statement();
   const Outcome nested_write = start_write({0});
   auto nested_call = take_call(0);

@@ -12,10 +12,7 @@ class SingleShardDispatcher final : public ShardDispatcher {
 
   [[nodiscard]] uint32_t get_shard_count() const override { return inner_.get_shard_count(); }
   [[nodiscard]] uint64_t get_lost_id_block() const override { return inner_.get_lost_id_block(); }
-  Task<> acquire_snapshot(std::span<const RelationId> relations,
-                          std::span<const ShardId> /*shard_ids*/) override {
-    return inner_.acquire_snapshot(relations, {&shard_id_, 1});
-  }
+  Task<> acquire_snapshot(SnapshotKind kind) override { return inner_.acquire_snapshot(kind); }
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
     request.shards = {{.shard_id = shard_id_}};
     return inner_.start_request(std::move(request));

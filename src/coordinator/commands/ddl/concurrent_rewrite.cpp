@@ -121,7 +121,7 @@ class TableCopy {
   // Starts a statement.
   Task<Timestamp> take_snapshot() {
     session_.transaction.begin_statement();
-    co_await transaction_.acquire_snapshot({&source_->id, 1}, {&source_shard_, 1});
+    co_await transaction_.acquire_snapshot(SnapshotKind::kStable);
     co_return transaction_.get_statement_snapshot().timestamp;
   }
 

@@ -147,10 +147,7 @@ class InsertFilter final : public ShardDispatcher {
       : inner_(inner), table_id_(table_id), shard_ids_(shard_ids) {}
 
   [[nodiscard]] uint32_t get_shard_count() const override { return inner_.get_shard_count(); }
-  Task<> acquire_snapshot(std::span<const RelationId> relations,
-                          std::span<const ShardId> shard_ids) override {
-    return inner_.acquire_snapshot(relations, shard_ids);
-  }
+  Task<> acquire_snapshot(SnapshotKind kind) override { return inner_.acquire_snapshot(kind); }
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
     if (request.relation.relation_id == table_id_) {
       std::erase_if(request.shards, [this](const ShardInput& input) {

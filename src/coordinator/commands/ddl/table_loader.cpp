@@ -19,9 +19,8 @@ class LoadDispatcher final : public ShardDispatcher {
   [[nodiscard]] uint64_t get_lost_id_block() const override {
     return transaction_.get_lost_id_block();
   }
-  Task<> acquire_snapshot(std::span<const RelationId> relations,
-                          std::span<const ShardId> shard_ids) override {
-    return transaction_.acquire_snapshot(relations, shard_ids);
+  Task<> acquire_snapshot(SnapshotKind kind) override {
+    return transaction_.acquire_snapshot(kind);
   }
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override {
     return transaction_.start_request(std::move(request));

@@ -58,10 +58,8 @@ Task<> GroupMember::wait_until_blocked() {
   while (!is_blocked_) co_await changed_.wait_for_notification(loop_);
 }
 
-void GroupMember::list_targets(std::vector<ShardId>& shard_ids,
-                               std::vector<RelationId>& relation_ids) const {
+void GroupMember::list_shards(std::vector<ShardId>& shard_ids) const {
   for (const WithheldStream* withheld : withheld_streams_) {
-    relation_ids.push_back(withheld->request.relation.relation_id);
     for (const ShardInput& input : withheld->request.shards) shard_ids.push_back(input.shard_id);
   }
 }

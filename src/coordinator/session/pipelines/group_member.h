@@ -19,8 +19,8 @@ class GroupMember final : public StatementExecution, private ShardDispatcher {
   Task<> prefetch_rows();
   // Returns when prefetch_rows waits for the release, or has ended.
   Task<> wait_until_blocked();
-  // Until the release: adds the shards and the relations of the withheld requests.
-  void list_targets(std::vector<ShardId>& shard_ids, std::vector<RelationId>& relation_ids) const;
+  // Until the release: adds the shards of the withheld requests.
+  void list_shards(std::vector<ShardId>& shard_ids) const;
   // Until the release: returns null unless exactly one request is withheld.
   [[nodiscard]] const ShardRequest* find_only_request() const;
   // Call one of these two once.
@@ -39,10 +39,7 @@ class GroupMember final : public StatementExecution, private ShardDispatcher {
   [[nodiscard]] uint32_t get_shard_count() const override { return inner_.get_shard_count(); }
   [[nodiscard]] uint64_t get_lost_id_block() const override { return inner_.get_lost_id_block(); }
   // The group takes one snapshot for all of its reads.
-  Task<> acquire_snapshot(std::span<const RelationId> /*relations*/,
-                          std::span<const ShardId> /*shard_ids*/) override {
-    co_return;
-  }
+  Task<> acquire_snapshot(SnapshotKind /*kind*/) override { co_return; }
   std::unique_ptr<ShardStream> start_request(ShardRequest request) override;
   Task<> yield_if_needed() override { return inner_.yield_if_needed(); }
 

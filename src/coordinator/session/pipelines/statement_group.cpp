@@ -62,11 +62,6 @@ std::optional<GroupKind> find_plan_kind(const StatementPlan& plan) {
   return std::nullopt;
 }
 
-void remove_duplicates(auto& values) {
-  std::ranges::sort(values);
-  values.erase(std::ranges::unique(values).begin(), values.end());
-}
-
 class GroupRun {
  public:
   GroupRun(SessionContext& session, GroupKind kind)
@@ -116,7 +111,7 @@ class GroupRun {
     tasks_.start_task(member.prefetch_rows());
     co_await member.wait_until_blocked();
     const auto earlier_count = std::ssize(shard_ids_);
-    member.list_targets(shard_ids_, relation_ids_);
+    member.list_shards(shard_ids_);
     if (member.has_failed() || std::ssize(shard_ids_) == earlier_count) co_return false;
     // With several requests, it can be waiting for the first one before it evaluates further rows.
     const ShardRequest* request = member.find_only_request();
@@ -137,11 +132,8 @@ class GroupRun {
     const uint32_t savepoint_id = transaction_.begin_attempt();
     try {
       session_.transaction.begin_statement_without_waits();
-      if (kind_ == GroupKind::kRead || session_.transaction.is_repeatable_read()) {
-        remove_duplicates(shard_ids_);
-        remove_duplicates(relation_ids_);
-        co_await transaction_.acquire_snapshot(relation_ids_, shard_ids_);
-      }
+      if (kind_ == GroupKind::kRead || session_.transaction.is_repeatable_read())
+        co_await transaction_.acquire_snapshot(SnapshotKind::kHinted);
     } catch (const SqlError&) {
       co_return std::nullopt;
     }
@@ -156,7 +148,6 @@ class GroupRun {
   size_t accepted_count_ = 0;
   size_t byte_count_ = 0;
   std::vector<ShardId> shard_ids_;
-  std::vector<RelationId> relation_ids_;
   TaskGroup tasks_;
 };
 

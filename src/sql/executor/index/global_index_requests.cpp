@@ -285,20 +285,17 @@ Task<> check_locked_keys(GlobalEntriesNode node, std::string_view operations,
   context.dispatcher = &dispatcher;
   while (!operations.empty()) {
     std::vector<GlobalEntryOperation> chunk;
-    absl::btree_set<ShardId> shard_ids;
     for (const size_t start_size = operations.size();
          !operations.empty() && start_size - operations.size() < kMaxVerifiedSize;) {
       GlobalEntryOperation operation = GlobalEntryOperation::decode_operation(operations);
       // The table can have been rewritten since, and can then be on other shards.
       if (operation.index_id != index_id) continue;
-      shard_ids.insert(operation.entry_shard);
       chunk.push_back(std::move(operation));
     }
     std::vector<GlobalEntryOperation> locks = chunk;
     for (GlobalEntryOperation& lock : locks) lock.kind = Kind::kLockValues;
     co_await run_global_operations(std::move(locks), context);
-    const std::vector<ShardId> sorted_shard_ids(shard_ids.begin(), shard_ids.end());
-    co_await dispatcher.acquire_snapshot({&node.relation->id, 1}, sorted_shard_ids);
+    co_await dispatcher.acquire_snapshot(SnapshotKind::kStable);
     if (conflicts == nullptr) {
       co_await run_global_operations(std::move(chunk), context);
       continue;

@@ -80,7 +80,7 @@ class GlobalLookupOperator final : public Operator {
         if (co_await read_results()) co_return true;
       } else {
         const ShardId row_shard_id = shards.front().shard_id;
-        co_await acquire_lookup_snapshot(lookups->front().entry_shard, row_shard_id);
+        co_await acquire_statement_snapshot(context_);
         shards = co_await look_up_shards(*lookups, context_);
         if (shards.empty()) co_return false;
         if (shards.front().shard_id == row_shard_id) {
@@ -91,7 +91,7 @@ class GlobalLookupOperator final : public Operator {
     }
     ShardList all_shard_ids;
     co_await ComputationStep(context_, [&] { all_shard_ids = select_shards(scan_, context_); });
-    if (!has_snapshot) co_await acquire_statement_snapshot(all_shard_ids, context_);
+    if (!has_snapshot) co_await acquire_statement_snapshot(context_);
     std::vector<ShardInput> shards;
     if (lookups) {
       shards = co_await look_up_shards(std::move(*lookups), context_);
@@ -104,12 +104,6 @@ class GlobalLookupOperator final : public Operator {
       co_await lock_scanned_rows_in_order(node_, shards, context_);
     send_request(std::move(shards));
     co_return true;
-  }
-
-  Task<> acquire_lookup_snapshot(ShardId entry_shard_id, ShardId row_shard_id) {
-    ShardList shard_ids{std::min(entry_shard_id, row_shard_id)};
-    if (entry_shard_id != row_shard_id) shard_ids.push_back(std::max(entry_shard_id, row_shard_id));
-    co_await acquire_statement_snapshot(shard_ids, context_);
   }
 
   void send_request(std::vector<ShardInput> shards) {

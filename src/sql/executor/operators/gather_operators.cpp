@@ -43,7 +43,7 @@ class GatherOperator final : public Operator {
                              [&] { shard_ids = select_shards(*find_scan(node_), context_); });
     // With several cursors, the statement has acquired its snapshot before this operator.
     if (shard_ids.size() > 1 && !context_.plan->has_several_cursors) {
-      co_await acquire_statement_snapshot(shard_ids, context_);
+      co_await acquire_statement_snapshot(context_);
     }
     const bool has_all_shards = shard_ids.size() == context_.shard_count && shard_ids.size() > 1;
     std::vector<ShardInput> shards;

@@ -7,10 +7,6 @@
 namespace tessera {
 namespace {
 
-// Bound the first delay of take_ordered_snapshot. Each later one is twice as long.
-constexpr Duration kMinFirstDelay = 500us;
-constexpr Duration kMaxFirstDelay = 50ms;
-
 absl::InlinedVector<RelationId, 4> list_read_relations(const proto::ExecuteRequest& request,
                                                        RelationId first_id) {
   absl::InlinedVector<RelationId, 4> relation_ids{first_id};
@@ -91,58 +87,19 @@ Task<> SnapshotReader::record_empty_read(const RequestTarget& target, RelationId
       {relation_id, target.primary->get_shard_id()});
 }
 
-// A cursor waits only for the prepared writers of its own ranges before it takes the snapshot. A
-// transaction that is prepared on other rows can be acknowledged too, with a commit timestamp above
-// this clock. One that has not voted, or that commits here, gets its timestamp from this clock.
-// A predecessor must be seen although it is not acknowledged.
+// A predecessor must be seen although it is not acknowledged, so its commit timestamp can be above
+// the coordinator's bound. Applying its commit advances the clock.
 Task<> SnapshotReader::fix_snapshot(ShardId shard_id, RelationId relation_id) {
   if (context_.get_snapshot() != 0) co_return;
   const RequestTarget& target = context_.get_target(shard_id);
   context_.check_target(target);
-  const auto find_writers = [&] {
-    return target.primary->get_locks().find_undecided_in_relations(
+  if (const auto& ids = context_.request.predecessor_ids(); !ids.empty()) {
+    auto predecessors = target.primary->get_locks().find_undecided_in_relations(
         list_read_relations(context_.request, relation_id));
-  };
-  auto undecided = find_writers();
-  std::erase_if(undecided, [this](const ShardTransactionPointer& other) {
-    return (other->commit.get_phase() == CommitPhase::kPreparing &&
-            !other->commit.has_commit_vote() &&
-            std::ranges::count(context_.request.predecessor_ids(), other->id) == 0) ||
-           other->commit.get_phase() == CommitPhase::kCommitting;
-  });
-  co_await context_.wait_until_ended(target, std::move(undecided));
-  co_await take_ordered_snapshot(target, find_writers);
-}
-
-// A writer that has voted during the caller's wait can be acknowledged with a timestamp above this
-// clock, and be followed by a commit below it. If one commits above the snapshot, the next attempt
-// therefore delays the acknowledgements of further voters until it has taken its snapshot.
-Task<> SnapshotReader::take_ordered_snapshot(const RequestTarget& target,
-                                             WriterFinder find_writers) {
-  const auto find_voters = [&] {
-    auto writers = find_writers();
-    std::erase_if(writers, [](const auto& writer) { return !writer->commit.is_undecided_voter(); });
-    return writers;
-  };
-  const EventLoop& loop = context_.environment.loop;
-  for (Duration delay{};;) {
-    context_.take_snapshot();
-    const std::vector<ShardTransactionPointer> voters = find_voters();
-    if (voters.empty()) co_return;
-    const TimePoint start_time = loop.get_time();
-    co_await context_.wait_until_ended(target, voters);
-    if (std::ranges::none_of(voters, [this](const auto& voter) {
-          return voter->commit.find_commit_timestamp() > context_.get_snapshot();
-        })) {
-      co_return;
-    }
-    delay = std::max(
-        2 * delay, std::clamp(2 * (loop.get_time() - start_time), kMinFirstDelay, kMaxFirstDelay));
-    std::vector<ShardTransactionPointer> later_voters = find_voters();
-    if (later_voters.empty()) break;
-    const TimePoint end_time = loop.get_time() + delay;
-    co_await context_.wait_until_ended(target, std::move(later_voters));
-    if (loop.get_time() <= end_time) break;
+    std::erase_if(predecessors, [&](const ShardTransactionPointer& other) {
+      return std::ranges::count(ids, other->id) == 0;
+    });
+    co_await context_.wait_until_ended(target, std::move(predecessors));
   }
   context_.take_snapshot();
 }
@@ -175,23 +132,18 @@ Task<> SnapshotReader::stabilize_ranges(RequestTarget& target, RelationId relati
   const ShardParticipant& primary = *target.primary;
   bool must_wait = true;
   if (context_.get_snapshot() == 0) {
-    // A transaction that is prepared here can already be acknowledged, with a commit timestamp
-    // above this clock. Applying its commit advances the clock.
-    const auto find_writers = [&] {
-      return primary.find_undecided_writers(relation_id, ranges, kMaxTimestamp,
-                                            !ignores_pending_increments_);
-    };
-    auto undecided = find_writers();
+    // A write by key has no bound, and a predecessor no timestamp yet. So a transaction that is
+    // prepared here can commit above this clock, and have to be seen. Its commit advances the
+    // clock.
+    auto undecided = primary.find_undecided_writers(relation_id, ranges, kMaxTimestamp,
+                                                    !ignores_pending_increments_);
     must_wait = !undecided.empty();
-    if (must_wait &&
-        co_await provisional_.take_snapshot_before_updates(target, relation_id, ranges))
-      co_return;
     if (must_wait) {
+      if (co_await provisional_.take_snapshot_before_updates(target, relation_id, ranges))
+        co_return;
       co_await context_.wait_until_ended(target, std::move(undecided));
-      co_await take_ordered_snapshot(target, find_writers);
-    } else {
-      context_.take_snapshot();
     }
+    context_.take_snapshot();
   }
   if (must_wait) {
     co_await context_.wait_until_ended(

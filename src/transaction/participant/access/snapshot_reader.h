@@ -36,15 +36,10 @@ class SnapshotReader {
  private:
   friend class SnapshotCursor;
 
-  // Returns the undecided writers of what the request reads.
-  using WriterFinder = absl::FunctionRef<std::vector<ShardTransactionPointer>()>;
-
   // Whether the store has exactly the rows that the request must see in `ranges`. Requires that
   // the shards have not changed.
   [[nodiscard]] bool are_rows_stored(const RequestTarget& target, RelationId relation_id,
                                      std::span<const KeyRange> ranges) const;
-  // Takes a snapshot that has no commit without those that a client knew of before its start.
-  Task<> take_ordered_snapshot(const RequestTarget& target, WriterFinder find_writers);
   // Fixes the snapshot if necessary, and waits until `ranges` cannot change at or below it.
   Task<> stabilize_ranges(RequestTarget& target, RelationId relation_id,
                           std::span<const KeyRange> ranges);

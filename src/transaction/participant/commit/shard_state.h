@@ -25,7 +25,7 @@ namespace tessera {
 
 // What the shards of one worker event loop share.
 struct ShardEnvironment {
-  // The horizon can pass the clock of a worker that is down or cut off from the controller.
+  // A report of the horizon can precede that of the minimum clock timestamp.
   Timestamp generate_snapshot() {
     clock.observe_timestamp(store.get_garbage_collection_horizon());
     return clock.generate_timestamp();

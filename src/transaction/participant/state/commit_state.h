@@ -55,12 +55,6 @@ class CommitState {
   [[nodiscard]] bool has_ended() const { return phase_ == CommitPhase::kEnded; }
   // True if it has a timestamp and its writes are not yet known to be in the store or discarded.
   [[nodiscard]] bool is_undecided() const { return !is_active() && !has_ended(); }
-  // True if it is undecided after its vote. A client can then know of its commit, whose timestamp
-  // can be above this primary's clock.
-  [[nodiscard]] bool is_undecided_voter() const {
-    return phase_ == CommitPhase::kPrepared || phase_ == CommitPhase::kApplying ||
-           (phase_ == CommitPhase::kPreparing && has_commit_vote_);
-  }
   // True until this primary has started to log or apply an outcome.
   [[nodiscard]] bool accepts_abort() const { return phase_ <= CommitPhase::kPrepared; }
   // True if this shard may abort it without asking the home shard.

@@ -1,8 +1,8 @@
-#include "metadata/time/wall_clocks.h"
+#include "metadata/wall_clocks.h"
 
 #include <algorithm>
 
-#include "metadata/time/wall_clocks.pb.h"
+#include "metadata/wall_clocks.pb.h"
 #include "runtime/task_group.h"
 
 namespace tessera {
