@@ -9,10 +9,29 @@ from harness.placements import find_keys, read_replica_roles
 from harness.preload import (
     build_clock_environment, build_clock_fault_environment, set_clock_offsets,
 )
-from harness.promises import check_equal, check_promise, intermittent_bug
+from harness.promises import check_equal, check_promise
 from harness.session import Session, retry_query
 from harness.statements import receive_sqlstate, send_statement
 from integration.logical_replication.consumer import SCHEMA, Consumer
+
+
+def insert_across_partition(cluster, sessions, keys):
+    """Inserts one key through each side of a partition, and heals it. Returns the keys in the order
+    of their acknowledgements. Only the side with the timestamp quorum commits during the partition.
+    """
+    statements = [f"INSERT INTO items VALUES ({key}) ON CONFLICT DO NOTHING" for key in keys]
+    deadline = time.monotonic() + 60
+    for index in itertools.cycle(range(2)):
+        sqlstate = sessions[index].try_query(statements[index]).sqlstate
+        if not sqlstate:
+            break
+        check_equal(sqlstate, "40001")
+        assert time.monotonic() < deadline, "neither side of the partition has committed"
+    other_index = 1 - index
+    check_equal(sessions[other_index].try_query(statements[other_index]).sqlstate, "40001")
+    cluster.heal_network()
+    assert not retry_query(sessions[other_index], statements[other_index], 60).sqlstate
+    return [keys[index], keys[other_index]]
 
 
 @pytest.mark.parametrize("killed_names", [[], ["worker-2"], ["coordinator-3"]])
@@ -41,9 +60,9 @@ def test_acknowledged_commits_keep_their_order(start_cluster, tmp_path, killed_n
 @pytest.mark.parametrize("steps_in_partition, partition_delay_seconds", [
     pytest.param(False, 0, id="False"),
     pytest.param(True, 0, id="True"),
-    pytest.param(True, 0.45, id="late_partition", marks=intermittent_bug),
+    pytest.param(True, 0.45, id="late_partition"),
 ])
-def test_isolated_majority_inverts_commits(
+def test_commits_keep_their_order_across_partition(
         start_partitioned_cluster, tmp_path, monkeypatch, steps_in_partition,
         partition_delay_seconds):
     """FEED-2: a commit beyond a partition follows an earlier one from a faster clock."""
@@ -71,18 +90,14 @@ def test_isolated_majority_inverts_commits(
     cluster.block_links(
         isolated_names, [name for name in cluster.list_nodes() if name not in isolated_names])
     set_clock_offsets(tmp_path, "worker-1", wall_offset=600 * 10**9)
-    for session, key in ((first, first_key), (second, second_key)):
-        assert not retry_query(session, f"INSERT INTO items VALUES ({key})", 60).sqlstate
-    cluster.heal_network()
+    expected_keys = insert_across_partition(cluster, [first, second], [first_key, second_key])
     consumer.start_stream()
-    check_equal([int(consumer.read_transaction()[0][2][0]) for _ in range(2)],
-                [first_key, second_key])
+    check_equal([int(consumer.read_transaction()[0][2][0]) for _ in range(2)], expected_keys)
 
 
-@intermittent_bug
 @pytest.mark.exclusive
 @pytest.mark.namespaces
-def test_restarts_in_partition_invert_commits(start_partitioned_cluster, tmp_path, monkeypatch):
+def test_commits_keep_their_order_after_restarts_in_partition(start_partitioned_cluster, tmp_path, monkeypatch):
     """FEED-2: the commits of restarted workers follow those of an isolated, faster clock."""
     set_clock_offsets(tmp_path, "worker-4", wall_offset=600 * 10**9)
     for name, value in build_clock_fault_environment(tmp_path).items():
@@ -95,20 +110,14 @@ def test_restarts_in_partition_invert_commits(start_partitioned_cluster, tmp_pat
     replicas = [{primary, *followers} for primary, followers in roles]
     isolated_shard = next(index for index in range(6) if not replicas[index] & replicas[0])
     assert "worker-4" in replicas[isolated_shard]
-    first_keys, *later_keys = zip(*(
-        find_keys(sessions[0].connection, "items", shard_id, 4)
+    first_keys, later_keys = zip(*(
+        find_keys(sessions[0].connection, "items", shard_id, 2)
         for shard_id in (0, isolated_shard)))
-
-    def insert_alternately(keys):
-        for session, key in zip(sessions, keys):
-            statement = f"INSERT INTO items VALUES ({key}) ON CONFLICT DO NOTHING"
-            assert not retry_query(session, statement, 60).sqlstate
 
     consumer = Consumer(cluster)
     consumer.create_slot()
-    # The announcements of these commits measure the leading clock.
-    time.sleep(2)
-    insert_alternately(first_keys)
+    for session, key in zip(sessions, first_keys):
+        session.run_query(f"INSERT INTO items VALUES ({key})")
     isolated_names = [*replicas[isolated_shard], "coordinator-2"]
     cluster.block_links(
         isolated_names, [name for name in cluster.list_nodes() if name not in isolated_names])
@@ -117,11 +126,8 @@ def test_restarts_in_partition_invert_commits(start_partitioned_cluster, tmp_pat
     # The downtime exceeds the lead of the timestamp ceiling, from which the workers restart.
     time.sleep(4)
     cluster.restart_nodes(*restarted_names)
-    for keys in later_keys:
-        insert_alternately(keys)
-    cluster.heal_network()
+    expected_keys = [*first_keys, *insert_across_partition(cluster, sessions, later_keys)]
     consumer.start_stream()
-    expected_keys = list(itertools.chain(first_keys, *later_keys))
     check_equal([int(consumer.read_transaction()[0][2][0]) for _ in expected_keys], expected_keys)
 
 
@@ -136,8 +142,7 @@ def test_corrected_clock_blocks_commits(start_cluster, tmp_path):
     Consumer(cluster).create_slot()
     for wall_offset in (3600 * 10**9, 0):
         set_clock_offsets(tmp_path, "worker-3", wall_offset=wall_offset)
-        # The estimate of the leading clock falls after 64 heartbeats.
-        for _ in range(60):
+        for _ in range(5):
             connection.execute("UPDATE items SET amount = amount + 1; SELECT pg_sleep(0.2)")
     cluster.kill_nodes(*cluster.list_nodes("controller"), "coordinator-2", "worker-3")
     send_statement(connection, "INSERT INTO items VALUES (3)")

@@ -8,9 +8,7 @@
 
 #include "changes/change_messages.pb.h"
 #include "changes/slot_lag_clock.h"
-#include "common/metrics.h"
 #include "coordinator/logical/lsn.h"
-#include "metadata/heartbeat.pb.h"
 #include "rpc/rpc_node.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/cluster/subscriber.h"
@@ -18,11 +16,6 @@
 
 namespace tessera {
 namespace {
-
-Task<> send_announcement(RpcPeer& worker, proto::CommitAnnouncement announcement) {
-  const auto result = co_await worker.call_method<proto::CommitAnnouncementResponse>(announcement);
-  EXPECT_EQ(result.status, RpcStatus::kOk);
-}
 
 class ChangeStream : public testing::Test {
  protected:
@@ -33,16 +26,6 @@ class ChangeStream : public testing::Test {
 
   void run_statement(const std::string& text) {
     simulator_.run_task(client_.get_loop(), client_.execute_with_retries(text));
-  }
-  // Puts the hybrid clock of `worker` ahead of the leading clock by `offset`.
-  void advance_hybrid_clock(SimulatedProcess& worker, Duration offset) {
-    SimulatedProcess& process = simulator_.add_process("announcer");
-    RpcServer& server = process.own_object(create_rpc_server(process, "", "tessera"));
-    proto::CommitAnnouncement announcement;
-    announcement.set_timestamp(worker.get_loop(0).get_wall_time() + offset.count());
-    simulator_.run_task(
-        process.get_loop(0),
-        send_announcement(server.get_node(0).get_peer(worker.get_name() + ":1", 0), announcement));
   }
   // A leader would pass an advanced clock on to the other workers.
   void crash_controllers() {
@@ -75,14 +58,14 @@ class ChangeStream : public testing::Test {
   const ScenarioCluster::Account& second_ = cluster_.find_remote_account(first_);
 };
 
-// The parameter is whether a worker's wall clock steps. Otherwise only its hybrid clock does.
+// The parameter is whether a worker's wall clock steps. Otherwise only its logical clock does.
 class ClockStep : public ChangeStream, public testing::WithParamInterface<bool> {
  protected:
   void advance_clock(SimulatedProcess& worker, Duration offset) {
     if (GetParam()) {
       worker.shift_wall_clock(offset);
     } else {
-      advance_hybrid_clock(worker, offset);
+      cluster_.raise_worker_clock(worker, offset);
     }
   }
   // `query`, unless it is empty, runs before each commit.
@@ -195,7 +178,6 @@ TEST_F(ChangeStream, ClockStepsWithoutControllersInvalidateNoCurrentSlot) {
     simulator_.run_for(5s);
   }
   ASSERT_EQ(cluster_.run_with_retries(query), "reserved");
-  // The leading clock follows all steps before the client confirms again.
   subscriber_.is_paused = true;
   cluster_.heal_cluster();
   simulator_.run_for(10s);
@@ -243,10 +225,10 @@ TEST_F(ChangeStream, RepeatedClockStepsKeepNoLaggingSlot) {
 }
 
 TEST_F(ChangeStream, ConfirmingTheNextLsnSkipsNoCommitOfTheNextNanosecond) {
-  // Without time leases, a hybrid clock that is ahead of its wall clock advances in steps of 1.
+  // A clock that is ahead of the hints advances in steps of 1.
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
-  advance_hybrid_clock(*first_.primary, 1h);
+  cluster_.raise_worker_clock(*first_.primary, 1h);
   run_statement(make_deposit(first_));
   std::vector<SqlClient*> clients;
   for (const ScenarioCluster::Account& account : cluster_.accounts) {
@@ -273,10 +255,10 @@ TEST_F(ChangeStream, WriteIgnoresTheDefinitionNumbersOfACommitWithTheSameTimesta
   const auto make_insertion = [](int id) {
     return fmt::format("INSERT INTO accounts VALUES ({}, 0)", id);
   };
-  // Without time leases, the other hybrid clocks then advance in steps of 1.
+  // The other clocks then advance in steps of 1.
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
-  advance_hybrid_clock(*first_.primary, 1h);
+  cluster_.raise_worker_clock(*first_.primary, 1h);
   run_statement(make_deposit(first_));
   for (int round = 0; round < kRoundCount; ++round) {
     run_statement(
@@ -346,20 +328,18 @@ TEST_P(ClockStep, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorker) {
   expect_first_deposit_before_second();
 }
 
-TEST_P(ClockStep, CommitWaitsForTheClockOfAWorkerThatIsCutOffWithACoordinator) {
+TEST_P(ClockStep, CommitFollowsOneWhoseCoordinatorIsCutOffFromItsWorkerAndCoordinator) {
   subscriber_.is_paused = true;
   simulator_.run_for(10s);
   SqlClient other_client(cluster_.coordinators[1]);
   ASSERT_EQ(cluster_.run_query(other_client, make_balance_query(second_)), "0");
-  // The announcement of this commit measures the workers' clocks.
-  run_statement("CREATE TABLE others (id int)");
   crash_controllers();
   for (SimulatedProcess* process : {second_.primary, &cluster_.coordinators[1].process})
     simulator_.partition_processes(cluster_.coordinators[0].process, *process);
   advance_clock(*first_.primary, 3s);
   const auto start_time = client_.get_loop().get_time();
   ASSERT_EQ(cluster_.run_query(client_, make_deposit(first_)), "");
-  EXPECT_LT(client_.get_loop().get_time() - start_time, 4s);
+  EXPECT_LT(client_.get_loop().get_time() - start_time, 100ms);
   ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
   expect_first_deposit_before_second();
 }
@@ -392,11 +372,15 @@ class IsolatedMajority : public ChangeStream {
       for (SimulatedProcess* target : isolated_) simulator_.unblock_link(*source, *target);
     }
   }
+  // Only the side with a majority of the timestamp quorum commits.
   void expect_ordered_commits() {
     simulator_.run_for(5s);
-    run_statement(make_deposit(*connected_));
-    ASSERT_EQ(cluster_.run_query(other_client_, make_deposit(second_)), "");
-    expect_deposit_before_second(*connected_);
+    const std::string first_reply = cluster_.run_query(client_, make_deposit(*connected_));
+    const std::string second_reply = cluster_.run_query(other_client_, make_deposit(second_));
+    ASSERT_EQ(std::set({first_reply, second_reply}), std::set<std::string>({"", "error 40001"}));
+    cluster_.heal_cluster();
+    run_statement(make_deposit(first_reply.empty() ? second_ : *connected_));
+    expect_deposit_before_second(first_reply.empty() ? *connected_ : second_);
   }
 
   std::vector<SimulatedProcess*> isolated_ = second_.followers;
@@ -438,7 +422,7 @@ TEST_F(IsolatedMajority, CommitFollowsOneFromACorrectedClock) {
   shift_wall_clock(1h);
   shift_wall_clock(-1h);
   start_partition();
-  // Each read advances the hybrid clock by at least 1 ns.
+  // Each read advances the worker's clock by at least 1 ns.
   for (int count = 0; count < 1000; ++count) run_statement(make_balance_query(*connected_));
   expect_ordered_commits();
 }
@@ -461,28 +445,6 @@ TEST_F(ChangeStream, CorrectedClockDelaysNoCommitWithoutControllers) {
   EXPECT_LT(client_.get_loop().get_time() - start_time, 500ms);
   ASSERT_EQ(cluster_.run_query(other_client, make_deposit(second_)), "");
   expect_first_deposit_before_second();
-}
-
-TEST_F(ChangeStream, ClockAdvancesFromTheArrivalOfAnAnnouncement) {
-  subscriber_.is_paused = true;
-  simulator_.run_for(10s);
-  std::optional<Timestamp> reported_timestamp;
-  cluster_.tap.add_listener([&](const TappedFrame& frame) {
-    const auto heartbeat = frame.parse_request<proto::NodeHeartbeatRequest>();
-    if (heartbeat && &frame.source == first_.primary)
-      reported_timestamp = heartbeat->oldest_snapshot();
-  });
-  ASSERT_TRUE(simulator_.run_until([&] { return reported_timestamp.has_value(); }));
-  const Timestamp announced_timestamp =
-      first_.primary->get_loop(0).get_wall_time() + Duration(1h).count();
-  advance_hybrid_clock(*first_.primary, 1h);
-  // The worker generates no timestamp during the pause.
-  first_.primary->pause_process();
-  simulator_.run_for(200ms);
-  first_.primary->resume_process();
-  ASSERT_TRUE(simulator_.run_until([&] { return *reported_timestamp >= announced_timestamp; }));
-  EXPECT_GE(Duration(*reported_timestamp - announced_timestamp) / 1ms, 100);
-  simulator_.crash_all_processes();
 }
 
 TEST_F(ChangeStream, SlotAdvancesForAClientThatConfirmsOnlyCommits) {
@@ -582,7 +544,7 @@ TEST_F(ChangeStream, SlotCreationTakesFewRoundsDespiteAClockThatIsAhead) {
   client_.get_loop().spawn_task(start_subscription(other_subscriber, client_, has_started));
   // The slot's first snapshot would pass an earlier lead on to all workers.
   ASSERT_TRUE(simulator_.run_until([&] { return is_resolving; }));
-  advance_hybrid_clock(*first_.primary, 1h);
+  cluster_.raise_worker_clock(*first_.primary, 1h);
   EXPECT_TRUE(simulator_.run_until([&] { return has_started; }, 1s));
   simulator_.crash_all_processes();
 }

@@ -13,7 +13,7 @@ using Reply = ScenarioCluster::Reply;
 class CommitOrder : public testing::TestWithParam<const char*> {
  protected:
   void SetUp() override {
-    first_.primary->shift_wall_clock(500ms);
+    cluster_.raise_worker_clock(*first_.primary, 500ms);
     ASSERT_EQ(cluster_.run_query(
                   reader_, fmt::format("SET default_transaction_isolation = '{}'", GetParam())),
               "");
@@ -83,7 +83,7 @@ TEST_P(CommitOrder, SnapshotHasNoCommitWithoutOneThatWasRead) {
 INSTANTIATE_TEST_SUITE_P(Levels, CommitOrder,
                          testing::Values("read committed", "repeatable read", "serializable"));
 
-TEST(Snapshot, SlowAttemptNeedsNoUnrelatedShard) {
+TEST(Snapshot, SlowReadNeedsNoUnrelatedShard) {
   ScenarioCluster cluster;
   const auto& first = cluster.accounts[0];
   const auto& second = cluster.find_remote_account(first);

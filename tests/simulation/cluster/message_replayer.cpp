@@ -17,7 +17,6 @@ MessageReplayer::MessageReplayer(SimulatedCluster& cluster, MessageTap& tap)
     schedule_replay<proto::FinishRequest>(frame);
     schedule_replay<proto::ResolveRequest>(frame);
     schedule_replay<proto::CommitVoteRequest>(frame);
-    schedule_replay<proto::SnapshotRequest>(frame);
     schedule_replay<proto::PrepareWatermarkRequest>(frame);
     schedule_replay<proto::DeadlockProbe>(frame);
     schedule_replay<proto::ReplicationRequest>(frame);
