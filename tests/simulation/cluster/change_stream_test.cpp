@@ -9,6 +9,7 @@
 #include "changes/change_messages.pb.h"
 #include "changes/slot_lag_clock.h"
 #include "coordinator/logical/lsn.h"
+#include "metadata/heartbeat.pb.h"
 #include "rpc/rpc_node.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "simulation/cluster/subscriber.h"
