@@ -1,5 +1,8 @@
 #include "controller/quorum_service.h"
 
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 #include <tuple>
@@ -24,6 +27,21 @@ auto list_planner_inputs(const ClusterState& state) {
                     state.quorum.shard_recovery_generation(), nodes,
                     // A recovery waits for the shards' primaries.
                     state.quorum.has_successor() ? state.version : 0);
+}
+
+std::string describe_quorum_state(const ClusterState& state, const proto::QuorumState& quorum) {
+  const proto::QuorumGeneration& generation =
+      quorum.has_successor() ? quorum.successor() : quorum.generation();
+  std::vector<std::string> names;
+  for (const proto::QuorumProcess& member : generation.members()) {
+    const auto node = state.nodes.find(member.node_id());
+    names.push_back(node != state.nodes.end() ? node->second.name() : member.address());
+  }
+  return fmt::format(
+      "generation {} {}{} with {}", generation.number(),
+      quorum.has_successor() ? "will start" : "starts",
+      quorum.shard_recovery_generation() == generation.number() ? " from the shards" : "",
+      fmt::join(names, ", "));
 }
 
 bool is_quorum_settled(const ClusterState& state) {
@@ -89,6 +107,7 @@ QuorumService::QuorumService(RpcNode& rpc_node, const ClusterState& state,
 void QuorumService::apply_plan(StateChange& change) {
   const std::optional<Plan> plan = std::exchange(plan_, std::nullopt);
   if (!plan || plan->previous.SerializeAsString() != change.next.quorum.SerializeAsString()) return;
+  spdlog::info("timestamp quorum: {}", describe_quorum_state(change.next, plan->next));
   change.next.quorum = plan->next;
   change.is_changed = true;
 }

@@ -45,23 +45,26 @@ def describe_wait(cluster):
 
 
 def start_cluster_with_account(start_partitioned_cluster):
-    """Returns a cluster whose only shard has one replica, a session, and the other four members."""
-    cluster = start_partitioned_cluster(workers=5, shards=1, replicas=1)
+    """Returns a cluster with one shard, a session, and three members that the shard can lose."""
+    cluster = start_partitioned_cluster(workers=5, shards=1)
     session = cluster.open_session()
     session.run_query("CREATE TABLE accounts (balance int); INSERT INTO accounts VALUES (0)")
     members_query = "SELECT name FROM tessera_nodes WHERE is_quorum_member ORDER BY name"
     wait_until(lambda: [name for (name,) in session.run_query(members_query)] == WORKERS)
-    primary = session.fetch_value("SELECT primary_worker FROM tessera_shards")
+    assert cluster.wait_for_catch_up()
+    [(primary, replicas)] = session.run_query(
+        "SELECT primary_worker, replica_workers::text[] FROM tessera_shards")
+    follower = next(name for name in replicas if name != primary)
     assert session.fetch_value(DEPOSIT) == 1
-    return cluster, session, [name for name in WORKERS if name != primary]
+    return cluster, session, [follower, *(name for name in WORKERS if name not in replicas)]
 
 
 @pytest.mark.namespaces
-def test_two_lost_members_stop_nothing_without_controllers(start_partitioned_cluster):
-    cluster, session, others = start_cluster_with_account(start_partitioned_cluster)
+def test_two_members_stop_nothing_without_controllers(start_partitioned_cluster):
+    cluster, session, members = start_cluster_with_account(start_partitioned_cluster)
     cluster.kill_nodes(*cluster.list_nodes("controller"))
-    cluster.kill_nodes(others[0])
-    cluster.block_links([others[1]], ["coordinator-1", "coordinator-2"])
+    cluster.kill_nodes(members[0])
+    cluster.block_links([members[1]], ["coordinator-1", "coordinator-2"])
     reader = cluster.open_session(1)
     for balance in range(2, 50):
         assert session.fetch_value(DEPOSIT) == balance
@@ -71,8 +74,8 @@ def test_two_lost_members_stop_nothing_without_controllers(start_partitioned_clu
 @pytest.mark.namespaces
 def test_coordinator_without_a_majority_of_members_refuses(start_partitioned_cluster):
     """P6: a coordinator that reaches the shard, but only two members, reads and commits nothing."""
-    cluster, session, others = start_cluster_with_account(start_partitioned_cluster)
-    cluster.block_links(["coordinator-1"], others[:3])
+    cluster, session, members = start_cluster_with_account(start_partitioned_cluster)
+    cluster.block_links(["coordinator-1"], members)
     assert session.try_query(BALANCE_QUERY).sqlstate == "40001"
     assert session.try_query(DEPOSIT).sqlstate == "40001"
     assert cluster.open_session(1).fetch_value(DEPOSIT) == 2
@@ -84,20 +87,19 @@ def test_coordinator_without_a_majority_of_members_refuses(start_partitioned_clu
 @pytest.mark.parametrize("remedy", ["restart", "empty_disk", "abandon"])
 def test_lost_majority_refuses_until_its_members_have_ended(start_partitioned_cluster, remedy):
     """P6: no timeout replaces three silent members."""
-    cluster, session, others = start_cluster_with_account(start_partitioned_cluster)
-    lost_members = others[:3]
+    cluster, session, members = start_cluster_with_account(start_partitioned_cluster)
     # Otherwise a controller could replace the first member before the last one is killed.
-    cluster.kill_nodes(*cluster.list_nodes("controller"))
-    cluster.kill_nodes(*lost_members)
-    cluster.restart_nodes(*cluster.list_nodes("controller"))
-    wait_until(lambda: lost_members[0] in describe_wait(cluster).partition("timestamp quorum")[2])
+    cluster.pause_nodes(*cluster.list_nodes("controller"))
+    cluster.kill_nodes(*members)
+    cluster.signal_nodes(signal.SIGCONT, *cluster.list_nodes("controller"))
+    wait_until(lambda: members[0] in describe_wait(cluster).partition("timestamp quorum")[2])
     assert session.try_query(DEPOSIT).sqlstate == "40001"
     if remedy == "abandon":
-        abandon_worker(cluster, lost_members[0])
+        abandon_worker(cluster, members[0])
     else:
         if remedy == "empty_disk":
-            cluster.wipe_node(lost_members[0])
-        cluster.restart_nodes(lost_members[0])
+            cluster.wipe_node(members[0])
+        cluster.restart_nodes(members[0])
     assert retry_query(session, BALANCE_QUERY, 60).rows == [(1,)]
 
 

@@ -1,5 +1,6 @@
 // Statements run exactly while their coordinator reaches a majority of the timestamp quorum.
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/scenario_cluster.h"
@@ -36,7 +37,8 @@ TEST_P(QuorumOfSmallCluster, LostZonePausesNoOtherShardWithoutControllers) {
       return std::ranges::count(lost_processes, candidate.primary) == 0;
     });
     SqlClient& client = open_client(*this, (zone + 1) % 3);
-    const std::string query = make_deposit(account) + " RETURNING balance";
+    const std::string query = fmt::format(
+        "UPDATE accounts SET balance = balance + 1 WHERE id = {} RETURNING balance", account.id);
     int balance = std::stoi(run_query(client, query));
     for (SimulatedProcess* process : lost_processes) process->pause_process();
     for (int index = 0; index < 5; ++index) {
