@@ -103,6 +103,8 @@ TEST_F(ControllerTest, ReturnsAPrimaryAsSoonAsItsShardIsDrained) {
 TEST_F(ControllerTest, AvoidsLaggingReplicas) {
   TestNode& lagging_worker = *cluster_.workers[1];
   lagging_worker.is_lagging = true;
+  // The controller learns of it from the next heartbeat.
+  simulator_.run_for(2 * kHeartbeatInterval);
   worker_.process->crash_process();
   ASSERT_TRUE(wait_until_deposed(worker_, 2s));
   EXPECT_EQ(cluster_.count_primaries(lagging_worker), kPrimariesPerWorker);
