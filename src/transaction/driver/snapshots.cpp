@@ -17,17 +17,16 @@ Task<> observe_predecessors(DriverSession& session) {
     const proto::TransactionStatus status =
         co_await fetch_transaction_status(session, id, /*force_abort=*/false, /*bound=*/0);
     session.throw_if_canceled();
+    if (status.code() == proto::TransactionStatus::UNAVAILABLE) {
+      throw SqlError(SqlState::kSerializationFailure,
+                     "could not take a snapshot: shard {} is unavailable", get_home_shard(id));
+    }
     if (status.code() == proto::TransactionStatus::IN_PROGRESS) {
       co_await session.context.loop.sleep_for(kPredecessorPollInterval);
-    } else if (status.code() == proto::TransactionStatus::COMMITTED) {
-      session.reveal_timestamp(status.commit_timestamp());
-      transaction.observed_predecessor_count = index + 1;
-    } else {
-      throw SqlError(SqlState::kSerializationFailure,
-                     "could not take a snapshot: transaction {}, which has released a row to this "
-                     "one, has aborted or is unavailable",
-                     id);
+      continue;
     }
+    session.observe_timestamp(status.commit_timestamp());
+    transaction.observed_predecessor_count = index + 1;
   }
 }
 
@@ -46,6 +45,8 @@ Task<Timestamp> take_stable_snapshot(DriverSession& session) {
   const Timestamp snapshot = choose_snapshot(session, bound.timestamp);
   session.retain_snapshot(snapshot);
   session.reveal_timestamp(snapshot);
+  if (!session.order.has_connection())
+    co_await session.order.wait_until_stable(&session.cancellation);
   co_return snapshot;
 }
 

@@ -175,7 +175,7 @@ TEST_F(AllShardRead, WaitsOnlyForPreparedWritesOfItsOwnKeys) {
     if (account.primary != home_.primary) ids += fmt::format(", {}", account.id);
   }
   ASSERT_EQ(run_writer("BEGIN;" + make_deposit(home_) + make_deposit(participant)), "");
-  home_.primary->shift_wall_clock(60s);
+  cluster_.raise_worker_clock(*home_.primary, 60s);
   cluster_.tap.add_listener([this, &participant](const TappedFrame& frame) {
     if (frame.is_request<proto::FinishRequest>() && &frame.target == participant.primary) {
       cluster_.tap.stall_frame(2s);

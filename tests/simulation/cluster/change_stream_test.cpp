@@ -373,15 +373,17 @@ class IsolatedMajority : public ChangeStream {
       for (SimulatedProcess* target : isolated_) simulator_.unblock_link(*source, *target);
     }
   }
-  // Only the side with a majority of the timestamp quorum commits.
+  // At most one side has a majority of the timestamp quorum, and commits.
   void expect_ordered_commits() {
     simulator_.run_for(5s);
     const std::string first_reply = cluster_.run_query(client_, make_deposit(*connected_));
     const std::string second_reply = cluster_.run_query(other_client_, make_deposit(second_));
-    ASSERT_EQ(std::set({first_reply, second_reply}), std::set<std::string>({"", "error 40001"}));
+    ASSERT_EQ(first_reply.empty() ? second_reply : first_reply, "error 40001");
+    ASSERT_TRUE(second_reply.empty() || second_reply == "error 40001") << second_reply;
     cluster_.heal_cluster();
-    run_statement(make_deposit(first_reply.empty() ? second_ : *connected_));
-    expect_deposit_before_second(first_reply.empty() ? *connected_ : second_);
+    if (!first_reply.empty()) run_statement(make_deposit(*connected_));
+    if (!second_reply.empty()) run_statement(make_deposit(second_));
+    expect_deposit_before_second(second_reply.empty() ? second_ : *connected_);
   }
 
   std::vector<SimulatedProcess*> isolated_ = second_.followers;

@@ -328,7 +328,7 @@ TEST(EscrowChunks, IncrementInALaterChunkCommitsAboveTheIncrementsBeforeIt) {
   ASSERT_EQ(cluster.run_with_retries("ALTER TABLE accounts DROP CONSTRAINT exclusive_balance, "
                                      "ALTER balance SET (escrow = true)"),
             "");
-  account.primary->shift_wall_clock(60s);
+  cluster.raise_worker_clock(*account.primary, 60s);
   std::string statements = "BEGIN;" + make_deposit(*home);
   for (const Account& other : cluster.accounts) {
     if (other.shard_id != account.shard_id || other.id == account.id) continue;

@@ -27,28 +27,16 @@ TEST(JoinVisibility, JoinOnSeveralShardsWaitsForAPreparedWriteToEitherTable) {
                                                     home.id, participant.id)),
               "");
 
-    // A third worker answers the snapshot round last, after the home shard has committed. The
-    // participant has answered before it prepared, and does not learn the outcome.
-    const auto bystander = std::ranges::find_if(cluster.accounts, [&](const auto& account) {
-      return account.primary != home.primary && account.primary != participant.primary;
-    });
-    ASSERT_NE(bystander, cluster.accounts.end());
-    bystander->primary->pause_process();
-    const auto reply = ScenarioCluster::start_query(reader, query);
-    cluster.simulator.run_for(10ms);
-    cluster.intercept_request<proto::FinishRequest>([&] {
-      cluster.tap.stall_frame(5s);
-      cluster.simulator.schedule_event(0ms,
-                                       [&] { cluster.coordinators[0].process.pause_process(); });
-      cluster.simulator.schedule_event(10ms, [&] { bystander->primary->resume_process(); });
-    });
-    ScenarioCluster::start_query(writer, "COMMIT");
-    EXPECT_EQ(cluster.wait_for_reply(reply), "2");
+    // The participant does not learn the outcome of the acknowledged commit.
+    cluster.raise_worker_clock(*home.primary, 60s);
+    cluster.intercept_request<proto::FinishRequest>([&] { cluster.tap.stall_frame(5s); });
+    ASSERT_EQ(cluster.run_query(writer, "COMMIT"), "");
+    EXPECT_EQ(cluster.run_query(reader, query), "2");
   }
 }
 
 // The cursor on the first table has no prepared row to wait for.
-TEST(JoinVisibility, JoinOnOneShardFindsAnAcknowledgedCommitWithoutASnapshotRound) {
+TEST(JoinVisibility, JoinOnOneShardFindsAnAcknowledgedCommitAboveItsClock) {
   for (const std::string_view tables : {"accounts LEFT JOIN credits", "credits JOIN accounts"}) {
     SCOPED_TRACE(tables);
     ScenarioCluster cluster({.worker_count = 4, .replica_count = 1});

@@ -426,7 +426,7 @@ TEST_F(ParallelCommit, SuccessorsIndexScanSeesAShardThatIsStillPreparing) {
   cluster.run_query(successor, "ROLLBACK");
 }
 
-TEST_P(EarlyRelease, SuccessorsSnapshotRoundSeesAShardThatHasNotVotedYet) {
+TEST_P(EarlyRelease, SuccessorsSnapshotSeesAShardThatHasNotVotedYet) {
   follow_in_home_row();
   EXPECT_EQ(run_held_query(successor,
                            fmt::format("SELECT sum(balance) FROM accounts WHERE id IN ({}, {})",

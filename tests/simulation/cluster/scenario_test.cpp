@@ -133,7 +133,7 @@ TEST(Scenario, ReadWaitsForAnAcknowledgedCommitAboveTheParticipantsClock) {
     });
     SqlClient& writer = open_client(cluster);
     cluster.run_query(writer, "BEGIN;" + make_deposit(home) + make_deposit(participant));
-    home.primary->shift_wall_clock(60s);
+    cluster.raise_worker_clock(*home.primary, 60s);
     cluster.intercept_request<proto::FinishRequest>([&] { cluster.tap.stall_frame(2s); });
     ASSERT_EQ(cluster.run_query(writer, "COMMIT"), "");
     EXPECT_EQ(
@@ -158,7 +158,7 @@ TEST(Scenario, IndexScanWaitsForAnAcknowledgedCommitAboveTheParticipantsClock) {
            fmt::format("UPDATE cards SET used = 1 WHERE id = {} AND code = 1", id)}) {
     ASSERT_FALSE(cluster.run_query(writer, statement).starts_with("error")) << statement;
   }
-  home.primary->shift_wall_clock(60s);
+  cluster.raise_worker_clock(*home.primary, 60s);
   cluster.intercept_request<proto::FinishRequest>([&] { cluster.tap.stall_frame(2s); });
   ASSERT_EQ(cluster.run_query(writer, "COMMIT"), "");
   EXPECT_EQ(
