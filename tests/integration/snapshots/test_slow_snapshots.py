@@ -1,4 +1,4 @@
-"""A snapshot whose first attempt is slow, while the map lists a dead worker as alive."""
+"""A snapshot whose shard is slow, while the map lists a dead worker as alive."""
 
 import signal
 import threading

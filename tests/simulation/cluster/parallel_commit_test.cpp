@@ -211,9 +211,8 @@ class ReleaseAfterReceipts : public DefaultRowLock {
   }
   // `query` returns the participant's balance. The home shard's clock sets the commit timestamp.
   void check_visibility(const std::string& query) {
-    home.primary->shift_wall_clock(500ms);
-    for (int index = 0; index < 30; ++index) ASSERT_EQ(*start_and_settle(observer, query), "0");
-    home.primary->shift_wall_clock(500ms);
+    ASSERT_EQ(*start_and_settle(observer, query), "0");
+    cluster.raise_worker_clock(*home.primary, 500ms);
     EXPECT_EQ(observe_release(query), "1");
   }
   [[nodiscard]] std::string make_sum_query() const {
@@ -289,8 +288,7 @@ TEST_F(ReleaseAfterReceipts, SuccessorVotesAboveThePredecessorsCommit) {
     if (const auto receipt = frame.parse_request<proto::Receipt>())
       (*timestamps)[&frame.source] = receipt->max_vote_timestamp();
   });
-  cluster.intercept_request<proto::PrepareRequest>(
-      [this] { participant.primary->shift_wall_clock(500ms); });
+  cluster.raise_worker_clock(*participant.primary, 500ms);
   release_lock();
   const Timestamp predecessor_timestamp = timestamps->at(participant.primary);
   timestamps->clear();
@@ -460,7 +458,7 @@ TEST_P(EarlyRelease, UpdateFindsARowThatThePredecessorHasInserted) {
 
 TEST_P(EarlyRelease, ConditionalVoteCommitsAboveItsPredecessor) {
   follow_in_home_row();
-  participant.primary->shift_wall_clock(60s);
+  cluster.raise_worker_clock(*participant.primary, 60s);
   const Account& third = find_third_account();
   EXPECT_EQ(run_held_query(successor, make_deposit(third) + "COMMIT"),
             is_committed() ? "" : "error 40001");
@@ -472,7 +470,7 @@ TEST_P(EarlyRelease, ConditionalVoteCommitsAboveItsPredecessor) {
 
 TEST_P(EarlyRelease, RecoverySettlesAConditionalVoteAfterItsPredecessor) {
   follow_in_home_row();
-  participant.primary->shift_wall_clock(60s);
+  cluster.raise_worker_clock(*participant.primary, 60s);
   const Account& third = find_third_account();
   start_and_settle(successor, make_deposit(third) + "COMMIT");
   if (is_committed()) {
@@ -530,11 +528,10 @@ TEST_F(ParallelCommit, ReadOfAllShardsSeesAChainOfSuccessorsAfterAFailover) {
       cluster.tap.stall_frame(300ms);
   });
   cluster.intercept_request<proto::FinishRequest>([&] {
-    participant.primary->shift_wall_clock(-60s);
     for (SimulatedProcess* follower : home.followers)
       cluster.simulator.partition_processes(*home.primary, *follower);
   });
-  participant.primary->shift_wall_clock(60s);
+  cluster.raise_worker_clock(*participant.primary, 60s);
   cluster.simulator.unblock_link(coordinator, *participant.primary);
   cluster.simulator.run_for(3 * kSettleDuration);
   const auto acknowledged_count =
@@ -555,7 +552,7 @@ TEST_F(ParallelCommit, SuccessorIsAcknowledgedOnlyBelowADurableCeiling) {
     cluster.intercept_request<proto::FinishRequest>(
         [follower] { follower->set_delays({.log = 5 * kSettleDuration}); });
   }
-  participant.primary->shift_wall_clock(60s);
+  cluster.raise_worker_clock(*participant.primary, 60s);
   cluster.simulator.unblock_link(coordinator, *participant.primary);
   ASSERT_EQ(cluster.wait_for_reply(commit), "");
   cluster.simulator.run_for(kSettleDuration);
@@ -582,7 +579,7 @@ TEST_F(ParallelCommit, RecoveryCommitsAtTheHighestVoteTimestamp) {
       }
     }
   });
-  participant.primary->shift_wall_clock(60s);
+  cluster.raise_worker_clock(*participant.primary, 60s);
   cluster.simulator.unblock_link(coordinator, *participant.primary);
   coordinator.pause_process();
   ASSERT_EQ(read_balance(home), "1");

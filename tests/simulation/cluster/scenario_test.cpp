@@ -94,11 +94,11 @@ TEST(Scenario, NewPrimaryCommitsAboveTheSnapshotsThatItsPredecessorServed) {
   ScenarioCluster cluster;
   const Account& account = cluster.accounts[0];
   SqlClient& reader = open_client(cluster);
-  account.primary->shift_wall_clock(60s);
+  for (SimulatedProcess* process : cluster.list_processes()) process->shift_wall_clock(60s);
   ASSERT_EQ(cluster.run_query(
                 reader, "BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(account)),
             "0");
-  account.primary->shift_wall_clock(-60s);
+  for (SimulatedProcess* process : cluster.list_processes()) process->shift_wall_clock(-60s);
   restart_workers(cluster);
   ASSERT_EQ(cluster.run_with_retries(make_deposit(account)), "");
   EXPECT_EQ(cluster.run_query(reader, make_balance_query(account)), "0");
@@ -110,11 +110,11 @@ TEST(Scenario, NewPrimaryCommitsAboveASnapshotWhoseCeilingWasSlowToSync) {
   SqlClient& reader = open_client(cluster);
   ASSERT_EQ(cluster.run_query(reader, make_balance_query(account)), "0");
   for (auto& worker : cluster.workers) worker.process.set_delays({.log = 100ms});
-  account.primary->shift_wall_clock(60s);
+  for (SimulatedProcess* process : cluster.list_processes()) process->shift_wall_clock(60s);
   ASSERT_EQ(cluster.run_query(
                 reader, "BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(account)),
             "0");
-  account.primary->shift_wall_clock(-60s);
+  for (SimulatedProcess* process : cluster.list_processes()) process->shift_wall_clock(-60s);
   // The leader would pass a reported clock on to the next processes.
   for (SimulatedProcess* controller : cluster.controllers) controller->crash_process();
   for (auto& worker : cluster.workers) worker.process.crash_process({.is_power_loss = true});

@@ -1,4 +1,4 @@
-"""Snapshots whose first round waits for prepared transactions on slow disks."""
+"""Snapshots beside transactions that stay prepared on slow disks."""
 
 import itertools
 import os
