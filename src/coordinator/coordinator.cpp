@@ -16,7 +16,6 @@
 #include "coordinator/routines/sequences/uncommitted_states.h"
 #include "coordinator/schema/catalog/cache_prefetch.h"
 #include "coordinator/schema/catalog/invalidation.h"
-#include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/schema/statistics/statistics_cache.h"
 #include "coordinator/schema/statistics/table_analysis.h"
@@ -120,7 +119,6 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     if (index == 0) watch_for_abandoned_states(loop);
     if (index == 0) repair_tables_after_abandonments(loop);
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
-    if (index == 0) loop.event_loop.spawn_task(poll_lost_invalidations(loop));
     if (index == 0) loop.event_loop.spawn_task(schedule_background_work(loop, id_allocator));
     register_analyze_handler(loop);
     register_activity_handler(loop);

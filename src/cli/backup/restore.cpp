@@ -19,7 +19,6 @@
 #include "coordinator/schema/access_control/role_cache.h"
 #include "coordinator/schema/access_control/session_access.h"
 #include "coordinator/schema/catalog/catalog_plans.h"
-#include "coordinator/schema/catalog/invalidation.h"
 
 namespace tessera::backup {
 namespace {
@@ -97,8 +96,6 @@ class ClusterRestore {
     progress.print_progress();
     build_indexes();
     run_step(0, kCatalogStepName, std::bind_front(&ClusterRestore::write_catalog, this));
-    // Coordinators can have cached that a name does not exist.
-    std::this_thread::sleep_for(kUncheckedEntryLifetime);
   }
 
   // False if a concurrent restore has finished first.
@@ -133,7 +130,8 @@ class ClusterRestore {
     sessions_[0].run_with_retries(
         [&](SqlConnection& connection) { send_backup_request(connection, request); });
     // The other coordinators get the cluster map before they can see a table.
-    std::this_thread::sleep_for(kUncheckedEntryLifetime);
+    constexpr Duration kMapPropagationDelay = 1s;
+    std::this_thread::sleep_for(kMapPropagationDelay);
   }
 
   void run_transaction(size_t thread_index, Statements run_statements) {

@@ -7,7 +7,6 @@
 #include "coordinator/commands/indexes/index_storage.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/catalog_setup.h"
-#include "coordinator/schema/catalog/lost_invalidations.h"
 #include "sql/plan/index_nodes.h"
 
 namespace tessera {
@@ -195,7 +194,7 @@ Task<> build_restored_index(SessionContext& session, const BackupRequest::BuildI
 Task<> clear_unused_catalog(SessionContext& session) {
   const std::vector<DescriptorPtr> entries = co_await list_unused_entries(session);
   co_await write_catalog_rows(session.transaction, session.loop.catalog_plans, entries, {});
-  co_await record_lost_invalidation(session);
+  session.transaction.record_catalog_replacement();
 }
 
 Task<> insert_restored_entries(SessionContext& session,
@@ -204,6 +203,7 @@ Task<> insert_restored_entries(SessionContext& session,
   for (const std::string& bytes : request.descriptors())
     entries.push_back(decode_restored_entry(bytes));
   co_await write_catalog_rows(session.transaction, session.loop.catalog_plans, {}, entries);
+  session.transaction.record_catalog_replacement();
   for (const proto::SequenceState& state : request.sequences())
     co_await add_sequence_state(session, state);
 }

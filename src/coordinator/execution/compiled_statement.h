@@ -26,7 +26,7 @@ struct CompiledStatement {
   std::shared_ptr<const StatementPlan> plan;
   // What the names of `plan` resolved to, views included.
   std::vector<std::shared_ptr<const RelationDescriptor>> relations;
-  // The names must be resolved again for each execution: see get_unchecked_lookup_count.
+  // No shard would reject an outdated `plan`: see get_unchecked_lookup_count.
   bool has_unchecked_names = false;
   std::vector<DataType> parameter_types;
   // Whether the client gets RowDescription, with `result_columns`.
@@ -50,6 +50,8 @@ struct CompiledStatement {
   bool locks_on_demand = false;
   // See PortalNames::count_sequence_names.
   size_t sequence_name_count = 0;
+  // `plan` can call a stored function, or one for which is_repeatable_function is false.
+  bool has_irreversible_calls = false;
   // Those from which `parameter_types` were inferred.
   std::vector<DataType> declared_types{};
   // Of the parameters and result columns, which can outlive `plan`.

@@ -8,6 +8,7 @@
 #include "coordinator/execution/portal_plan.h"
 #include "coordinator/execution/statement_attempts.h"
 #include "coordinator/execution/statement_locks.h"
+#include "coordinator/execution/statement_validation.h"
 #include "coordinator/introspection/system_catalogs/dump_consistency.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/locks/target_locks.h"
@@ -154,6 +155,20 @@ class PortalRun {
           co_await try_refresh_portal_plan(session_, compiler_, portal_, /*locks_on_demand=*/true);
     if (!keeps_names_)
       portal_.statement = co_await compiler_.compile_on_demand_variant(*portal_.statement);
+  }
+
+  // Whether the attempt can use a StatementValidation.
+  [[nodiscard]] bool can_defer_validation() const {
+    return starts_plan_ && is_user_statement() && session_.statement->depth == 0 &&
+           !portal_.snapshot && !portal_.argument_snapshot && portal_.continued_command_id == 0;
+  }
+  bool try_lock_plan_deferred(TargetLocks& locks) const {
+    const CacheValidation::Deferral deferral(session_.transaction.get_cache_validation());
+    return try_lock_plan(locks);
+  }
+  Task<> lock_plan_deferred(TargetLocks& locks) {
+    return session_.transaction.get_cache_validation().run_deferred(
+        [this, &locks] { return lock_plan(locks); });
   }
 
   // Returns false if the attempt needs lock_plan.
@@ -393,9 +408,19 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
   if (run.needs_on_demand_plan()) co_await run.select_on_demand_plan();
   TargetLocks locks(session);
   StatementAttempts attempts(session, portal, locks);
+  StatementValidation validation(session, compiler);
   RowBatch batch;
   while (true) {
-    if (!run.try_lock_plan(locks)) co_await run.lock_plan(locks);
+    if (run.can_defer_validation()) {
+      validation.begin_attempt();
+      if (!run.try_lock_plan_deferred(locks)) co_await run.lock_plan_deferred(locks);
+      if (!validation.try_defer_validation(*portal.statement->compiled,
+                                           options.is_last_statement) &&
+          !co_await validation.validate_before_attempt())
+        continue;
+    } else if (!run.try_lock_plan(locks)) {
+      co_await run.lock_plan(locks);
+    }
     if (run.can_have_newer_relations()) co_await run.exclude_newer_relations();
     const CompiledStatement& compiled = *portal.statement->compiled;
     if (run.starts_plan() && compiled.sequence_name_count > 0)
@@ -404,7 +429,8 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
     if (run.reads_dumped_table())
       sink.replace_columns(co_await resolve_dumped_columns(session, compiled));
     if (run.depends_on_increment_order()) co_await speculation.require_exclusive_locks();
-    if (run.starts_plan() && portal.continued_command_id == 0) attempts.begin_attempt();
+    if (run.starts_plan() && portal.continued_command_id == 0)
+      attempts.begin_attempt(validation.needs_undo_mark());
     run.begin_statement();
     if (run.needs_function_snapshot()) co_await acquire_function_snapshot(session, *compiled.plan);
     if (run.fixes_transaction_snapshot())
@@ -417,6 +443,8 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
       while (has_more && row_count < row_limit) {
         has_more = co_await portal.execution->read_rows(batch, run.get_read_limit(row_count));
         prefetch_object(session);
+        if (!validation.try_confirm_attempt())
+          co_await validation.confirm_attempt(portal.statement->compiled);
         if (run.needs_membership_lease()) co_await acquire_membership_lease(session);
         if (run.has_unverified_advisory_locks(locks)) co_await transaction.verify_advisory_locks();
         run.record_results(batch);
@@ -445,10 +473,13 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
       sink.finish_result();
       co_return progress;
     } catch (SqlError& error) {
-      if (options.system_statement == nullptr) hide_row_values(session, compiled, error);
-      if (!attempts.is_retryable(error) && !run.try_record_newer_relation(error)) throw;
       failure = std::make_unique<SqlError>(std::move(error));
     }
+    if (!validation.try_confirm_attempt())
+      *failure = co_await validation.confirm_failure(portal.statement->compiled, *failure);
+    if (options.system_statement == nullptr) hide_row_values(session, compiled, *failure);
+    if (!attempts.is_retryable(*failure) && !run.try_record_newer_relation(*failure))
+      throw SqlError(std::move(*failure));
     co_await attempts.undo_attempt(*failure, row_count > 0 && !sink.try_discard_rows());
   }
 }

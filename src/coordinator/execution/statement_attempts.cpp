@@ -24,7 +24,7 @@ void invalidate_plan(SessionContext& session, PreparedStatement& statement) {
 
 }  // namespace
 
-void StatementAttempts::begin_attempt() {
+void StatementAttempts::begin_attempt(bool needs_undo_mark) {
   StatementDriver& driver = session_.transaction.get_distributed_transaction();
   const uint32_t savepoint_id =
       session_.statement->is_within_plan ? driver.get_savepoint_id() : driver.begin_attempt();
@@ -38,7 +38,8 @@ void StatementAttempts::begin_attempt() {
   }
   const bool has_nested_writes = plan.has_triggers || (plan.takes_locks && plan.has_user_calls &&
                                                        plan.has_volatile_session_calls);
-  if (has_nested_writes && !undo_scope_) undo_scope_.emplace(session_.transaction);
+  if ((has_nested_writes || needs_undo_mark) && !undo_scope_)
+    undo_scope_.emplace(session_.transaction);
 }
 
 bool StatementAttempts::is_retryable(const SqlError& error) const {

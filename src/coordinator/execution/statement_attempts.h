@@ -19,8 +19,9 @@ class StatementAttempts {
   StatementAttempts(SessionContext& session, Portal& portal, const TargetLocks& locks)
       : session_(session), portal_(portal), locks_(locks) {}
 
-  // Precedes the start of the portal's plan. Without it, no error is retried.
-  void begin_attempt();
+  // Precedes the start of the portal's plan. Without it, no error is retried. With
+  // `needs_undo_mark`, the shards can undo even the plan's only request.
+  void begin_attempt(bool needs_undo_mark);
   // False if the cause of `error` excludes another attempt.
   [[nodiscard]] bool is_retryable(const SqlError& error) const;
   // For such an error. Returns when the statement can run again, and otherwise throws `error`.

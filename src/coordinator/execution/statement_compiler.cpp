@@ -7,6 +7,7 @@
 #include "coordinator/commands/explain_runner.h"
 #include "coordinator/execution/compiled_call.h"
 #include "coordinator/execution/enum_literals.h"
+#include "coordinator/routines/session_functions.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/schema/catalog/parameter_types.h"
 #include "coordinator/schema/statistics/planning_statistics.h"
@@ -15,6 +16,7 @@
 #include "sql/parser/ast_schema_change.h"
 #include "sql/parser/comments.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/plan_traversal.h"
 #include "types/utf8.h"
 
 namespace tessera {
@@ -71,6 +73,19 @@ void reject_copied_view(const CompiledStatement& compiled) {
   }
   throw SqlError(SqlState::kWrongObjectType, R"(cannot copy from view "{}")", copy->table.name)
       .with_hint("Try the COPY (SELECT ...) TO variant.");
+}
+
+bool has_irreversible_calls(const StatementPlan& plan) {
+  return plan.has_user_calls || plan.has_triggers ||
+         (plan.has_volatile_session_calls &&
+          !std::ranges::all_of(list_session_calls(plan), [](const Expression* call) {
+            return is_repeatable_function(*call->session_function);
+          }));
+}
+
+bool is_same_rules(const std::shared_ptr<const RowSecurityRules>& left,
+                   const std::shared_ptr<const RowSecurityRules>& right) {
+  return left && right ? *left == *right : left == right;
 }
 
 bool is_user_type_oid(uint32_t oid) { return oid >= kFirstUserTypeOid; }
@@ -237,6 +252,7 @@ Task<PreparedStatementPtr> StatementCompiler::compile_statement(
     compiled->has_fallible_outputs = planned.has_fallible_outputs;
     compiled->plan = std::move(planned.plan);
     compiled->sequence_name_count = PortalNames::count_sequence_names(*compiled->plan);
+    compiled->has_irreversible_calls = has_irreversible_calls(*compiled->plan);
     compiled->parameter_types = compiled->plan->parameter_types;
   } else if (const auto* create = find_table_creation(*compiled);
              create != nullptr && policy == ParameterPolicy::kInferUndeclared) {
@@ -420,17 +436,12 @@ Task<PlannedStatement> StatementCompiler::plan_resolved_query(
   co_return planned;
 }
 
-Task<> StatementCompiler::verify_parsed_types(const PreparedStatement& statement,
-                                              std::span<const DescriptorPtr> tables) {
+Task<> StatementCompiler::verify_parsed_types(const PreparedStatement& statement) {
   const std::shared_ptr<const CompiledStatement> parsed = statement.compiled;
   const bool is_same_transaction =
       statement.parse_transaction_number == session_.access_share_locks.get_transaction_number();
-  const bool has_revocation =
-      !std::ranges::equal(tables, parsed->relations, {}, &RelationDescriptor::lock_revocation_count,
-                          &RelationDescriptor::lock_revocation_count);
-  if (session_.catalog.has_changes() ||
-      (statement.parse_scope_id != session_.catalog.get_scope_id() && is_same_transaction) ||
-      (!is_same_transaction && !(statement.has_unverified_types && has_revocation))) {
+  if (session_.catalog.has_changes() || !is_same_transaction ||
+      statement.parse_scope_id != session_.catalog.get_scope_id()) {
     co_return;
   }
   const PreparedStatementPtr current = co_await compile_statement(
@@ -441,7 +452,6 @@ Task<> StatementCompiler::verify_parsed_types(const PreparedStatement& statement
                          get_oid)) {
     co_return;
   }
-  if (!is_same_transaction) throw make_changed_result_error();
   throw SqlError(SqlState::kSerializationFailure,
                  "could not serialize access: a concurrent change of a table has changed the "
                  "statement's parameter or result types")
@@ -494,8 +504,7 @@ bool StatementCompiler::has_analysis_since(const PreparedStatement& statement) c
 
 Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   const std::shared_ptr<const CompiledStatement> old = statement.compiled;
-  uint64_t generation = session_.catalog.get_generation();
-  const uint64_t unchecked_count = session_.catalog.get_unchecked_lookup_count();
+  const uint64_t generation = session_.catalog.get_generation();
   const std::vector<DescriptorPtr> tables =
       co_await session_.catalog.find_tables(find_query(*old->syntax)->referenced_tables);
   const std::vector<DataType> parameter_types =
@@ -506,11 +515,10 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
     co_await statistics.refresh_statistics();
   }
   const bool has_changed_table = !std::ranges::equal(tables, old->relations, is_same_version);
-  if (has_changed_table) co_await verify_parsed_types(statement, tables);
+  if (has_changed_table) co_await verify_parsed_types(statement);
   std::shared_ptr<const RowSecurityRules> rules;
   if (needs_row_security_rules(tables)) rules = co_await load_row_security_rules(session_, tables);
-  const bool has_changed_rules =
-      rules && old->row_security ? *rules != *old->row_security : rules != old->row_security;
+  const bool has_changed_rules = !is_same_rules(rules, old->row_security);
   const bool keeps_literals = !has_analysis_since(statement);
   if (has_changed_table || has_changed_rules || statement.is_evicted ||
       (!keeps_literals && !old->literal_enum_types.empty()) || has_outdated_statistics(*old) ||
@@ -529,12 +537,22 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
     statement.compiled = replanned->compiled;
     if (statement.analysis_count)
       statement.analysis_count = session_.loop.statistics_cache.get_analysis_count();
-  } else if (unchecked_count != session_.catalog.get_unchecked_lookup_count() &&
-             !old->has_unchecked_names) {
-    // Another search_path has led to the same tables.
-    generation = 0;
   }
   statement.catalog_generation = generation;
+}
+
+Task<bool> StatementCompiler::has_current_names(const CompiledStatement& compiled) {
+  const std::vector<DescriptorPtr> tables =
+      co_await session_.catalog.find_tables(find_query(*compiled.syntax)->referenced_tables);
+  // Shards also accept the version before an online change.
+  if (!compiled.has_unchecked_names) {
+    co_return std::ranges::equal(tables, compiled.relations, {}, &RelationDescriptor::oid,
+                                 &RelationDescriptor::oid);
+  }
+  std::shared_ptr<const RowSecurityRules> rules;
+  if (needs_row_security_rules(tables)) rules = co_await load_row_security_rules(session_, tables);
+  co_return std::ranges::equal(tables, compiled.relations, is_same_version) &&
+      is_same_rules(rules, compiled.row_security);
 }
 
 void StatementCompiler::evict_statements() {

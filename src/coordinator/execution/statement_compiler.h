@@ -28,12 +28,10 @@ struct PreparedStatement {
   std::string_view literal_text{};
   // The result of StatementCompiler::compile_on_demand_variant.
   std::shared_ptr<PreparedStatement> on_demand_variant{};
-  // For a Parse message: AccessShareLocks::get_transaction_number, and the result of
-  // can_have_missed_invalidation.
+  // For a Parse message: AccessShareLocks::get_transaction_number.
   uint64_t parse_transaction_number = 0;
   // The scope in which Parse has resolved the names.
   uint64_t parse_scope_id = 0;
-  bool has_unverified_types = false;
   // `compiled` has the text and the description, but no plan, and an empty query as its syntax.
   bool is_evicted = false;
   // For a named statement: StatisticsCache::get_analysis_count when its literals were read.
@@ -102,7 +100,7 @@ class StatementCompiler {
 
   // Whether the plan of `statement` can be used without refresh_statement.
   [[nodiscard]] bool is_current(const PreparedStatement& statement) const {
-    return statement.catalog_generation != 0 && !statement.compiled->has_unchecked_names &&
+    return statement.catalog_generation != 0 &&
            statement.catalog_generation == session_.catalog.get_generation() &&
            (statement.compiled->literal_enum_types.empty() || !has_analysis_since(statement)) &&
            std::ranges::all_of(statement.compiled->statistics_uses, [&](const StatisticsUse& use) {
@@ -111,6 +109,8 @@ class StatementCompiler {
   }
   // Plans `statement` again if one of its tables has changed, or their statistics have much.
   Task<> refresh_statement(PreparedStatement& statement);
+  // Whether the names of `compiled`, which shards have accepted, still have the same meaning.
+  Task<bool> has_current_names(const CompiledStatement& compiled);
 
   // Call it when the session becomes idle. Frees the charged syntax trees and plans that exceed
   // LoopContext::idle_statement_pool.
@@ -145,8 +145,7 @@ class StatementCompiler {
                                              ParameterPolicy policy, CompiledStatement& compiled);
   // Throws if Parse has described `statement` from definitions that its lock did not protect, and
   // `tables` give other types.
-  Task<> verify_parsed_types(const PreparedStatement& statement,
-                             std::span<const DescriptorPtr> tables);
+  Task<> verify_parsed_types(const PreparedStatement& statement);
   [[nodiscard]] PlanCache::Key add_scope(PlanCache::Key key) const {
     // A client that sends the same text must not get a plan without policies.
     key.scope_id = (session_.catalog.get_scope_id() << 1) | uint64_t{bypasses_row_security_};

@@ -32,6 +32,8 @@ struct StatementContext {
   bool is_within_order_dependent_plan = false;
   // Whether the running statement reads or writes a stored table.
   bool uses_tables = false;
+  // A StatementValidation precedes the results of the running statement.
+  bool has_deferred_validation = false;
   // That of the running statement, if execute_statement runs it.
   const StatementPlan* plan = nullptr;
   const StatementContext* outer = nullptr;

@@ -8,16 +8,33 @@
 #include "coordinator/state/membership_lease.h"
 
 namespace tessera {
+namespace {
 
-bool try_lock_statement(const SessionContext& session, const StatementCompiler& compiler,
+bool try_use_cache(SessionContext& session, const CompiledStatement& compiled) {
+  return !uses_cached_entries(session, compiled) ||
+         session.transaction.get_cache_validation().try_use_cache();
+}
+
+}  // namespace
+
+bool uses_cached_entries(const SessionContext& session, const CompiledStatement& compiled) {
+  return !compiled.relations.empty() || compiled.has_unchecked_names ||
+         (!compiled.relation_uses.empty() &&
+          session.settings.get_current_role().oid != kBootstrapRoleOid);
+}
+
+bool try_lock_statement(SessionContext& session, const StatementCompiler& compiler,
                         const PreparedStatement& statement, TargetLocks& locks) {
   const CompiledStatement& compiled = *statement.compiled;
-  return compiler.is_current(statement) && is_statement_authorized(session, compiled) &&
+  return try_use_cache(session, compiled) && compiler.is_current(statement) &&
+         is_statement_authorized(session, compiled) &&
          locks.try_lock_relations(compiled.locked_relations, compiled.relation_uses);
 }
 
 Task<> lock_statement(SessionContext& session, StatementCompiler& compiler,
                       PreparedStatement& statement, TargetLocks& locks) {
+  if (!try_use_cache(session, *statement.compiled))
+    co_await session.transaction.get_cache_validation().validate_cache();
   while (true) {
     const SessionCatalog::Stamp stamp = session.catalog.get_stamp();
     if (!compiler.is_current(statement)) co_await compiler.refresh_statement(statement);

@@ -4,11 +4,14 @@
 
 namespace tessera {
 
+// Whether the plan or the authorization of `compiled` depends on the DescriptorCache.
+bool uses_cached_entries(const SessionContext& session, const CompiledStatement& compiled);
+
 // Returns when the plan of `statement` is current and authorized under its table locks.
 Task<> lock_statement(SessionContext& session, StatementCompiler& compiler,
                       PreparedStatement& statement, TargetLocks& locks);
 // The same without a request. Returns false if `statement` needs lock_statement.
-bool try_lock_statement(const SessionContext& session, const StatementCompiler& compiler,
+bool try_lock_statement(SessionContext& session, const StatementCompiler& compiler,
                         const PreparedStatement& statement, TargetLocks& locks);
 
 // Sets Portal::names if the plan has session calls.

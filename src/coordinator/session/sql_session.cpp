@@ -13,7 +13,6 @@
 #include "coordinator/execution/statement_locks.h"
 #include "coordinator/logical/replication_session.h"
 #include "coordinator/routines/sequences/uncommitted_states.h"
-#include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/session/client_row_sink.h"
 #include "coordinator/session/literals/literal_statement.h"
@@ -283,15 +282,10 @@ class SqlSession final : public Session {
   void interrupt_if_terminating() {
     if (termination_error_) context_.client.set_interruption(termination_error_.get());
   }
-  // An open block can hold locks, so it is not delayed.
-  [[nodiscard]] bool needs_invalidation_poll() const {
-    return block_.get_status() == BlockStatus::kIdle && can_have_missed_invalidation(context_.loop);
-  }
-  // The wait is brief, and precedes the statement's own scope, which starts statement_timeout.
-  Task<> wait_for_cancelable_poll() {
-    const SessionTransaction::StatementScope scope(context_.transaction, /*has_timeout=*/false);
-    co_await wait_for_invalidation_poll(context_.loop);
-    context_.transaction.throw_if_canceled();
+  // Returns the result of `work`, which compiles a statement. Its execution validates the cache.
+  template <typename Work>
+  Task<PreparedStatementPtr> compile_deferred(Work work) {
+    return context_.transaction.get_cache_validation().run_deferred(std::move(work));
   }
   // With many clients, a session has left the cache by the time of its next statement.
   void prefetch_state() { prefetch_object(*this); }
@@ -360,7 +354,6 @@ Task<> SqlSession::execute_query(std::string_view text) {
   cancel_idle_timer();
   compiler_.remove_statement("");
   portals_.remove_portal("");
-  if (needs_invalidation_poll()) co_await wait_for_cancelable_poll();
   if (replication_ && co_await replication_->try_run_command(text)) co_return;
   const PlanCache::Key key{.text = text};
   PreparedStatementPtr cached = compiler_.find_cached_statement(key);
@@ -399,11 +392,12 @@ Task<> SqlSession::execute_query(std::string_view text) {
         context_.activity.record_statement(is_template ? text : source->text);
       if (is_template && !is_bound) {
         portal.parameters.clear();
-        portal.statement = co_await compiler_.compile_text(text);
+        portal.statement = co_await compile_deferred([&] { return compiler_.compile_text(text); });
       } else if (!portal.statement) {
-        portal.statement =
-            co_await compiler_.compile_statement(source, syntax, {}, ParameterPolicy::kDeclaredOnly,
-                                                 statements.size() > 1 ? nullptr : &key);
+        portal.statement = co_await compile_deferred([&] {
+          return compiler_.compile_statement(source, syntax, {}, ParameterPolicy::kDeclaredOnly,
+                                             statements.size() > 1 ? nullptr : &key);
+        });
         co_await literals.offer_template(*portal.statement->compiled);
       }
       portal.statement->has_fixed_result = false;
@@ -427,10 +421,17 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
   }
   context_.transaction.get_id_reservation().record_parse(text);
   if (name.empty()) compiler_.remove_statement(name);
-  if (needs_invalidation_poll()) co_await wait_for_cancelable_poll();
   const PlanCache::Key key{text, parameter_type_oids};
   PreparedStatementPtr statement = compiler_.find_cached_statement(key);
   const SessionTransaction::StatementScope scope(context_.transaction);
+  // The unnamed statement is normally executed at once, which validates the cache.
+  const bool defers_validation =
+      name.empty() && context_.loop.change_tracker.is_recently_validated(context_.get_time());
+  if (statement && !defers_validation && uses_cached_entries(context_, *statement->compiled)) {
+    admit_statement(statement->compiled->syntax);
+    co_await context_.transaction.get_cache_validation().validate_cache();
+    statement = compiler_.find_cached_statement(key);
+  }
   AccessShareLocks& locks = context_.access_share_locks;
   if (statement) admit_statement(statement->compiled->syntax);
   TargetLocks target_locks(context_);
@@ -446,10 +447,13 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
           source->statements.empty() ? nullptr : source->statements.data();
       admit_statement(syntax);
       context_.activity.record_statement(source->text);
+      const auto compile = [&] {
+        return compiler_.compile_statement(source, syntax,
+                                           resolve_parameter_types(parameter_type_oids),
+                                           ParameterPolicy::kInferUndeclared, &key);
+      };
       for (bool is_current = false; !is_current;) {
-        statement = co_await compiler_.compile_statement(
-            source, syntax, resolve_parameter_types(parameter_type_oids),
-            ParameterPolicy::kInferUndeclared, &key);
+        statement = co_await (defers_validation ? compile_deferred(compile) : compile());
         is_current = co_await target_locks.wait_for_targets(statement->compiled->relation_uses);
       }
     } catch (SqlError& error) {
@@ -460,7 +464,6 @@ Task<> SqlSession::parse_statement(std::string_view name, std::string_view text,
   locks.defer_statement_locks();
   statement->parse_transaction_number = locks.get_transaction_number();
   statement->parse_scope_id = context_.catalog.get_scope_id();
-  statement->has_unverified_types = can_have_missed_invalidation(context_.loop);
   defer_transaction_snapshot(*statement->compiled);
   compiler_.add_statement(name, std::move(statement));
 }

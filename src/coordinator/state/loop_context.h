@@ -13,6 +13,7 @@
 #include "coordinator/routines/sequences/sequence_state.h"
 #include "coordinator/schema/access_control/role_cache.h"
 #include "coordinator/schema/catalog/catalog_plans.h"
+#include "coordinator/schema/catalog/change_tracker.h"
 #include "coordinator/schema/catalog/descriptor_cache.h"
 #include "coordinator/schema/catalog/name_scope.h"
 #include "coordinator/session/row_encoder.h"
@@ -50,25 +51,6 @@ struct CatalogState {
   // By role OID, the bytes that definitions have gained since their total size was last checked.
   absl::flat_hash_map<uint32_t, size_t> unchecked_growth;
   NameScopeRegistry name_scopes;
-  // See definition_lease.h.
-  TimePoint lease_expiry_time = TimePoint::min();
-  bool is_removing_announcements = false;
-  // The numbers of the last confirmation of the lease that has started, and that has succeeded.
-  uint64_t started_confirmation_number = 0;
-  uint64_t completed_confirmation_number = 0;
-  bool is_confirming = false;
-  WaitQueue confirmation_ended;
-  // What the latter has read.
-  std::string missed_change_id;
-  // The last 40001 of a confirmation. Its waiters fail too, instead of repeating it one by one.
-  std::shared_ptr<const SqlError> confirmation_error;
-  // When the map showed that the catalog's shard had lost its majority. Empty while it has one.
-  std::optional<TimePoint> outage_start_time;
-  // For wait_for_invalidation_poll: the cache's verification time when this loop last found it too
-  // old, and the end of the wait that began then.
-  std::optional<TimePoint> expired_verification_time;
-  TimePoint poll_deadline;
-  WaitQueue poll_waiters;
 };
 
 // The work that an abandonment makes necessary, and that prepares for one.
@@ -108,6 +90,7 @@ struct LoopContext {
   CatalogState catalog_state{};
   RecoveryState recovery_state{};
   DescriptorCache descriptor_cache{};
+  ChangeTracker change_tracker{*this};
   // By database OID: a result of CatalogStore::fetch_digest, and the snapshot of those entries.
   std::map<uint32_t, std::pair<Value, std::shared_ptr<const CatalogSnapshot>>> catalog_snapshots{};
   RoleCache role_cache{};

@@ -17,7 +17,7 @@ namespace {
 // cached roles, which can be null.
 Task<std::shared_ptr<const RoleDirectory>> try_load_roles(SessionContext& session) {
   try {
-    if (!session.loop.catalog_state.outage_start_time)
+    if (has_live_majority(session.loop.cluster_view.get_map(), /*shard_id=*/0))
       co_return co_await session.access.load_roles();
   } catch (const SqlError& error) {
     spdlog::warn("a session starts without the current stored settings: {}", error.message);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/schema/catalog/catalog_store.h"
 #include "types/time_zone.h"
 
 namespace tessera {
@@ -64,14 +65,6 @@ SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& setti
       client_(client),
       transaction_(loop.transaction_driver->create_transaction()) {
   transaction_->set_blocked_probe_listener([this] { speculation_.yield_to_probe(); });
-}
-
-uint64_t SessionTransaction::get_required_confirmation_number() const {
-  const uint64_t read_count = client_.get_read_count();
-  const uint64_t input_number = read_count != 0 ? read_count : statement_number_;
-  if (std::exchange(confirmation_input_number_, input_number) != input_number)
-    confirmation_number_ = loop_.catalog_state.started_confirmation_number + 1;
-  return confirmation_number_;
 }
 
 void SessionTransaction::update_timestamps() {
@@ -208,7 +201,8 @@ Task<std::vector<Row>> SessionTransaction::read_rows_at_snapshot(
 }
 
 Task<std::vector<Row>> SessionTransaction::read_rows_separately(
-    std::shared_ptr<const StatementPlan> plan, Row parameters, Timestamp snapshot) {
+    std::shared_ptr<const StatementPlan> plan, Row parameters, Timestamp snapshot,
+    ChangedKeys changed_keys) {
   throw_if_canceled();
   separate_transaction_ = loop_.transaction_driver->create_transaction();
   const absl::Cleanup destroy_transaction = [this] { separate_transaction_.reset(); };
@@ -219,7 +213,7 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
   separate_transaction_->begin_statement(
       {.isolation_level =
            snapshot != 0 ? IsolationLevel::kRepeatableRead : IsolationLevel::kReadCommitted,
-       .is_last_statement = true,
+       .is_last_statement = changed_keys.is_empty(),
        .lock_timeout =
            lock_timeout > Duration::zero() ? std::min(lock_timeout, kMaxLockWait) : kMaxLockWait});
   const bool is_write = plan->command != CommandKind::kSelect;
@@ -229,7 +223,7 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
                                      create_function_context(), *separate_transaction_, services_);
     rows = co_await read_all_rows(*execution);
     execution.reset();
-    co_await separate_transaction_->commit_transaction();
+    co_await commit_with_changes(loop_, *separate_transaction_, std::move(changed_keys));
     // No backup may have a row without the reservation of its sequence value or OID.
     if (is_write) transaction_->observe_timestamp(separate_transaction_->get_latest_timestamp());
   } catch (const SqlError& error) {
@@ -245,15 +239,18 @@ Task<std::vector<Row>> SessionTransaction::read_rows_separately(
 Task<> SessionTransaction::commit_transaction() {
   speculation_.end_transaction(/*is_commit=*/true);
   transaction_timestamp_.reset();
-  confirmation_input_number_.reset();
+  cache_validation_.end_transaction();
   has_started_ = false;
-  return transaction_->commit_transaction();
+  ChangedKeys changed_keys{.has_all_keys = std::exchange(replaces_catalog_, false)};
+  if (catalog_->has_changes()) changed_keys.keys = catalog_->list_changed_keys();
+  return commit_with_changes(loop_, *transaction_, std::move(changed_keys));
 }
 
 void SessionTransaction::abort_transaction() {
   speculation_.end_transaction(/*is_commit=*/false);
   transaction_timestamp_.reset();
-  confirmation_input_number_.reset();
+  cache_validation_.end_transaction();
+  replaces_catalog_ = false;
   has_started_ = false;
   transaction_->abort_transaction();
 }

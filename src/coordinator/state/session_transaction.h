@@ -5,13 +5,18 @@
 #include <utility>
 
 #include "coordinator/execution/speculation/transaction_speculation.h"
+#include "coordinator/schema/catalog/cache_validation.h"
+#include "coordinator/schema/catalog/change_commit.h"
 #include "coordinator/state/loop_context.h"
 #include "coordinator/state/settings.h"
 #include "pgwire/session.h"
 #include "runtime/wait_queue.h"
 #include "sql/executor/statement_execution.h"
+#include "transaction/real_time_order.h"
 
 namespace tessera {
+
+class CatalogStore;
 
 // Runs `execution` to its end and returns its first row, if any.
 Task<std::optional<Row>> read_first_row(StatementExecution& execution);
@@ -51,9 +56,7 @@ class SessionTransaction {
   }
   // Counts the StatementScopes and the statements of routines.
   [[nodiscard]] uint64_t get_statement_number() const { return statement_number_; }
-  // Returns the number of a confirmation (definition_lease.h) that starts after the arrival of the
-  // current statement. Statements of one transaction that have arrived together share one.
-  [[nodiscard]] uint64_t get_required_confirmation_number() const;
+  [[nodiscard]] bool is_in_statement() const { return is_in_statement_; }
   // Whether the transaction has started a plan.
   [[nodiscard]] bool has_started() const { return has_started_; }
   [[nodiscard]] IsolationLevel get_isolation_level() const;
@@ -70,6 +73,11 @@ class SessionTransaction {
   DistributedTransaction& get_distributed_transaction() { return *transaction_; }
   IdReservation& get_id_reservation() { return transaction_->get_id_reservation(); }
   TransactionSpeculation& get_speculation() { return speculation_; }
+  CacheValidation& get_cache_validation() { return cache_validation_; }
+  // Each commit invalidates the caches of the entries that `catalog` has changed.
+  void set_catalog(const CatalogStore& catalog) { catalog_ = &catalog; }
+  // Makes the commit invalidate all cached entries of all coordinators.
+  void record_catalog_replacement() { replaces_catalog_ = true; }
 
   // Sets the innermost savepoint for later statements; 0 means none.
   void set_savepoint(uint32_t savepoint_id, uint32_t subtransaction_id) {
@@ -107,9 +115,11 @@ class SessionTransaction {
   // Like run_plan, but in a separate transaction that sees all committed data.
   Task<std::optional<Row>> run_plan_separately(std::shared_ptr<const StatementPlan> plan,
                                                Row parameters);
-  // The same, but returns all rows. It reads at `snapshot` unless that is 0.
+  // The same, but returns all rows. It reads at `snapshot` unless that is 0. Its commit invalidates
+  // the caches of `changed_keys`.
   Task<std::vector<Row>> read_rows_separately(std::shared_ptr<const StatementPlan> plan,
-                                              Row parameters, Timestamp snapshot = 0);
+                                              Row parameters, Timestamp snapshot = 0,
+                                              ChangedKeys changed_keys = {});
   // Runs the query `plan` within the current statement, at the snapshot of its REPEATABLE READ or
   // SERIALIZABLE transaction. The transaction must not have written the plan's tables.
   Task<std::vector<Row>> read_rows_at_snapshot(std::shared_ptr<const StatementPlan> plan,
@@ -140,6 +150,10 @@ class SessionTransaction {
   // Returns after a notification of `queue` or a short timeout. Throws if the statement is
   // canceled.
   Task<> wait_on_queue(WaitQueue& queue);
+  // Like RealTimeOrder::wait_for_bound, with the cancellation of the client statement.
+  Task<QuorumValues> wait_for_bound(RoundNumber round) {
+    return transaction_->get_order().wait_for_bound(round, &cancellation_);
+  }
   // Lets other sessions run, and throws if the client statement is canceled by then.
   Task<> yield_thread();
 
@@ -156,6 +170,9 @@ class SessionTransaction {
   SessionClient& client_;
   std::unique_ptr<DistributedTransaction> transaction_;
   TransactionSpeculation speculation_{*this, client_, loop_.event_loop};
+  CacheValidation cache_validation_{loop_, *this, client_};
+  const CatalogStore* catalog_ = nullptr;
+  bool replaces_catalog_ = false;
   // Not null while run_plan_separately runs.
   std::unique_ptr<DistributedTransaction> separate_transaction_;
   bool has_started_ = false;
@@ -167,9 +184,6 @@ class SessionTransaction {
   bool is_in_statement_ = false;
   bool has_lowered_isolation_level_ = false;
   uint64_t statement_number_ = 0;
-  // The last result of get_required_confirmation_number, and the client's input that it is for.
-  mutable uint64_t confirmation_number_ = 0;
-  mutable std::optional<uint64_t> confirmation_input_number_;
   std::unique_ptr<SqlError> cancellation_;
   WaitQueue canceled_;
 };

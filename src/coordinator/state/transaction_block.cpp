@@ -3,8 +3,6 @@
 #include "coordinator/execution/command_runner.h"
 #include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/routines/sequences/uncommitted_states.h"
-#include "coordinator/schema/catalog/definition_lease.h"
-#include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/state/membership_lease.h"
 
 namespace tessera {
@@ -33,7 +31,6 @@ void TransactionBlock::admit_statement(const ast::Statement* syntax) {
   }
   if (session_.advisory_locks.has_lost_lock()) throw AdvisoryLocks::make_lost_lock_error();
   is_open_ = true;
-  session_.loop.descriptor_cache.record_use();
   session_.transaction.update_timestamps();
 }
 
@@ -127,15 +124,13 @@ Task<std::string_view> TransactionBlock::run_savepoint_statement(
   co_return "ROLLBACK";
 }
 
-// Only commit_transaction publishes catalog changes after an unknown outcome.
+// Only commit_transaction invalidates the caches.
 bool TransactionBlock::can_commit_in_statement() const {
   return !has_precommit_work() && !session_.catalog.has_changes();
 }
 
 bool TransactionBlock::has_precommit_work() const {
-  return session_.deferred_events.has_events() || session_.catalog.has_revoked_locks() ||
-         session_.catalog.has_unchecked_changes() || session_.catalog.has_routine_changes() ||
-         session_.access.has_privilege_changes() || session_.access.has_role_changes() ||
+  return session_.deferred_events.has_events() || session_.access.has_role_changes() ||
          session_.cursors.find_unread_holdable_cursor() ||
          session_.notifications.get_command_count() > 0 ||
          !session_.catalog.get_temporary_schema().commit_actions.empty();
@@ -153,12 +148,6 @@ Task<CommitActionKeys> TransactionBlock::run_precommit_work() {
   }
   CommitActionKeys obsolete_actions = co_await run_commit_actions(session_);
   if (session_.access.has_role_changes()) co_await session_.access.store_role_changes();
-  if (session_.access.has_privilege_changes() &&
-      !co_await session_.access.announce_privilege_changes())
-    co_await session_.access.replace_revision();
-  if (session_.catalog.has_routine_changes()) co_await session_.access.announce_routine_changes();
-  if (session_.catalog.has_revoked_locks()) co_await record_lost_invalidation(session_);
-  if (session_.catalog.has_unchecked_changes()) co_await announce_definition_changes(session_);
   if (session_.notifications.get_command_count() > 0)
     co_await session_.notifications.prepare_commit();
   co_return obsolete_actions;
@@ -194,8 +183,6 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   session_.deferred_events.end_transaction();
   reset_state(BlockStatus::kIdle);
   UncommittedStates sequence_states = start_undone_state_removal(session_, /*is_commit=*/true);
-  const TransactionId announcing_id =
-      session_.catalog.has_unchecked_changes() ? transaction.get_transaction_id() : 0;
   std::exception_ptr error;
   TransactionStatus outcome = TransactionStatus::kCommitted;
   if (session_.transaction.has_started()) {
@@ -220,9 +207,7 @@ Task<> TransactionBlock::commit_transaction(bool is_chained) {
   session_.cursors.end_transaction(!error);
   session_.system_catalog.end_transaction();
   // After an error, the outcome can be unknown.
-  if (session_.catalog.has_changes()) co_await session_.catalog.publish_changes();
-  if (announcing_id != 0 && !error)
-    co_await delete_definition_announcement(session_, announcing_id);
+  if (session_.catalog.has_changes()) session_.catalog.finish_changes();
   if (std::exchange(session_.sequence_values.has_retired_state, false))
     start_retired_state_removal(session_.loop);
   session_.activity.record_transaction_end(!error);

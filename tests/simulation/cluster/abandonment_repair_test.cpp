@@ -7,8 +7,7 @@
 #include <set>
 #include <utility>
 
-#include "coordinator/schema/catalog/definition_lease.h"
-#include "coordinator/schema/locks/lock_announcements.pb.h"
+#include "coordinator/schema/catalog/invalidation.pb.h"
 #include "simulation/cluster/lost_member_fixture.h"
 
 namespace tessera {
@@ -871,8 +870,9 @@ TEST_F(AbandonmentRepair, AnnouncesTheChangeOfASequence) {
   lose_workers();
   const auto is_announced = std::make_shared<bool>(false);
   tap.add_listener([is_announced](const TappedFrame& frame) {
-    const auto request = frame.parse_request<proto::AnnounceLockRequest>();
-    *is_announced |= request && request->table_oids(0) == kDefinitionListOid;
+    const auto change = frame.parse_request<proto::CatalogChange>();
+    *is_announced |= change && std::ranges::count(change->keys().keys(), "orders_number_seq",
+                                                  &proto::CatalogKeys::Key::name) > 0;
   });
   abandon_lost_workers();
   simulator.run_for(20s);

@@ -236,9 +236,9 @@ TEST_F(AllShardRead, FindsAKeyThatWasWrittenWhileTheShardWasElsewhere) {
 TEST_F(AllShardRead, StalePlanIsRejectedAlthoughNoShardHasTheKey) {
   const std::string query = "SELECT count(*) FROM accounts WHERE balance = -1 AND note = ''";
   ASSERT_EQ(run_reader(query), "0");
-  // The reader's coordinator learns of the change only from the shards.
+  // The reader's coordinator misses the broadcast of the change.
   cluster_.tap.add_listener([this](const TappedFrame& frame) {
-    if (frame.is_request<proto::InvalidateTablesRequest>()) cluster_.tap.stall_frame(5s);
+    if (frame.is_request<proto::CatalogChange>()) cluster_.tap.stall_frame(5s);
   });
   ASSERT_EQ(run_writer("ALTER TABLE accounts DROP COLUMN note"), "");
   cluster_.simulator.run_for(10ms);

@@ -1,6 +1,7 @@
 // How soon a worker's shards are served again after each kind of fault, and when they must stay.
 
 #include <absl/strings/ascii.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/scenario_cluster.h"
@@ -452,7 +453,9 @@ void expect_revocation_outlasts_outage(Duration outage_delay, Duration verificat
   cluster.simulator.run_for(outage_delay);
   for (SimulatedProcess* worker : lost.followers) worker->crash_process({.is_silent = true});
   cluster.simulator.run_for(7s);
-  EXPECT_EQ(cluster.run_query(clerk, make_balance_query(healthy)), "error 40001");
+  // That depends on whether the coordinator has read the new definition before the outage.
+  EXPECT_THAT(cluster.run_query(clerk, make_balance_query(healthy)),
+              testing::AnyOf("error 40001", "error 42501"));
 }
 
 // The partition begins before the announcement of the commit, between its steps, or after them.

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "coordinator/schema/catalog/definition_lease.h"
 #include "pgwire/null_client.h"
 
 namespace tessera {
@@ -26,27 +25,16 @@ Task<std::unique_ptr<SqlError>> try_in_new_session(LoopContext& loop, uint32_t d
   SessionContext session(loop, {}, client);
   session.catalog.select_database(database_oid, "");
   std::unique_ptr<SqlError> failure;
-  TransactionId announcing_id = 0;
   try {
     co_await work(session);
-    if (session.catalog.has_unchecked_changes()) {
-      co_await announce_definition_changes(session);
-      announcing_id = session.transaction.get_distributed_transaction().get_transaction_id();
-    }
     if (session.transaction.has_started()) co_await session.transaction.commit_transaction();
   } catch (SqlError& error) {
     failure = std::make_unique<SqlError>(std::move(error));
     session.transaction.abort_transaction();
   }
   session.access_share_locks.release_locks();
-  if (announcing_id != 0) {
-    session.access_share_locks.end_transaction(/*is_outcome_known=*/!failure,
-                                               session.catalog.list_changed_keys());
-  }
   // After an error, the outcome can be unknown.
-  if (session.catalog.has_changes()) co_await session.catalog.publish_changes();
-  if (announcing_id != 0 && !failure)
-    co_await delete_definition_announcement(session, announcing_id);
+  session.catalog.finish_changes();
   co_return failure;
 }
 

@@ -9,7 +9,6 @@
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/ddl/truncate.h"
 #include "coordinator/commands/indexes/index_ddl.h"
-#include "coordinator/schema/catalog/stale_names.h"
 #include "sql/parser/ast_schema_change.h"
 
 namespace tessera {
@@ -82,7 +81,7 @@ Task<std::optional<std::string_view>> run_definition(SessionContext& session,
   std::unique_ptr<SqlError> failure;
   try {
     const auto command_tag = co_await dispatch_definition(session, block, compiled, parameters);
-    if (command_tag) co_await reject_stale_names(session);
+    if (command_tag) session.catalog.clear_new_names();
     if (command_tag) co_await reject_changed_active_tables(session);
     co_return command_tag;
   } catch (SqlError& error) {

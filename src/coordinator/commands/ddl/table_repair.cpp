@@ -26,8 +26,6 @@
 #include "coordinator/commands/indexes/index_verification.h"
 #include "coordinator/commands/utility_runner.h"
 #include "coordinator/routines/sequences/retired_states.h"
-#include "coordinator/schema/access_control/role_cache.h"
-#include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/state/session_identity.h"
 #include "sql/parser/parser.h"
 #include "transaction/lock_revocation.h"
@@ -231,7 +229,7 @@ Task<> repair_locked_table(SessionContext& session, DescriptorPtr table, RepairM
   co_await revoke_all_locks(session, table->oid, table, max_count);
 }
 
-// For a view, a sequence or the role list, of which the shards have only the revocation count.
+// For a view or a sequence, of which the shards have only the revocation count.
 Task<> repair_revocation_count(SessionContext& session, CatalogKey key, uint32_t oid) {
   const std::vector<ShardId> shard_ids = list_all_shards(session.loop.cluster_view);
   const auto get_version = [oid](const DescriptorPtr& entry) {
@@ -342,6 +340,12 @@ Task<bool> try_repair_table(LoopContext& loop, DescriptorPtr table, RepairProgre
   co_return false;
 }
 
+Task<> invalidate_all_caches(SessionContext& session) {
+  session.transaction.begin_statement();
+  session.transaction.record_catalog_replacement();
+  co_return;
+}
+
 // Ends early if another abandonment starts another repair.
 Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
   std::set<uint32_t> finished_oids;
@@ -352,8 +356,6 @@ Task<> repair_tables(LoopContext& loop, uint64_t abandonment_version) {
     std::vector<DescriptorPtr> entries;
     is_finished = co_await try_list_all_entries(loop, entries);
     if (!co_await try_revive_sequence_states(loop)) is_finished = false;
-    if (!co_await try_repair_revocation_count(loop, make_roles_key(), kRoleListOid))
-      is_finished = false;
     for (const DescriptorPtr& entry : entries) {
       if (!is_shared_relation(entry) || finished_oids.contains(entry->oid)) continue;
       if (co_await (entry->kind == RelationKind::kTable
@@ -428,10 +430,10 @@ void repair_tables_after_abandonments(LoopContext& loop) {
     const uint64_t version = loop.cluster_view.get_map().abandonment_version;
     const std::optional<uint64_t> previous_version = std::exchange(known_version, version);
     if (version == previous_version.value_or(0)) return;
-    // The cached definitions can be ones that the catalog has lost.
+    // A coordinator with an older map can have cached definitions that the catalog has lost.
     if (previous_version) {
-      loop.descriptor_cache.invalidate_all_keys();
-      report_lost_invalidation(loop);
+      loop.event_loop.spawn_task(run_in_background(loop, /*database_oid=*/0,
+                                                   "invalidate the caches", invalidate_all_caches));
     }
     loop.event_loop.spawn_task(repair_tables(loop, version));
     start_index_verification(loop);

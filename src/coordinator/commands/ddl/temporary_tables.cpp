@@ -103,10 +103,12 @@ Task<CommitActionKeys> run_commit_actions(SessionContext& session) {
 
 void start_schema_removal(LoopContext& loop, CatalogKey schema) {
   const uint32_t database_oid = schema.database_oid;
-  loop.event_loop.spawn_task(run_in_background(loop, database_oid, kRemovalAction,
-                                               [key = std::move(schema)](SessionContext& session) {
-                                                 return drop_with_dependents(session, key);
-                                               }));
+  loop.event_loop.spawn_task(run_in_background(
+      loop, database_oid, kRemovalAction, [key = std::move(schema)](SessionContext& session) {
+        // No other session has cached its entries.
+        session.catalog.get_temporary_schema().name = key.name;
+        return drop_with_dependents(session, key);
+      }));
 }
 
 void watch_for_abandoned_schemas(LoopContext& loop) {

@@ -131,7 +131,7 @@ Task<> run_own_transaction(SessionContext& session, absl::FunctionRef<Task<>()> 
     if (is_retryable && session.access_share_locks.has_transferred_lock())
       session.access_share_locks.release_locks();
     // After an error, the outcome can be unknown.
-    if (session.catalog.has_changes()) co_await session.catalog.publish_changes();
+    if (session.catalog.has_changes()) session.catalog.finish_changes();
     if (!error) co_return;
     if (!is_retryable || attempt_count == kMaxAttemptCount) std::rethrow_exception(error);
     co_await session.transaction.sleep_for(attempt_count * kRetryDelayStep);

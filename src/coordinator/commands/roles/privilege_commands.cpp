@@ -197,7 +197,7 @@ Task<> store_owner(SessionContext& session, DescriptorPtr entry, uint32_t owner_
   for (const DescriptorPtr& old_entry : entries) {
     RelationDescriptor changed = *old_entry;
     set_owner(changed, owner_oid);
-    co_await session.access.replace_privileges(*old_entry, std::move(changed));
+    co_await session.catalog.replace_entry(*old_entry, std::move(changed));
   }
 }
 
@@ -254,7 +254,7 @@ Task<> reassign_extensions(SessionContext& session, CatalogKey schema_key, uint3
     text = encode_extension(extension);
   }
   if (changed.options != schema->options)
-    co_await session.access.replace_privileges(*schema, std::move(changed));
+    co_await session.catalog.replace_entry(*schema, std::move(changed));
 }
 
 Task<> reassign_objects(SessionContext& session, const ast::ReassignOwnedStatement& statement) {
@@ -314,7 +314,7 @@ Task<> drop_objects_of_roles(SessionContext& session, const ast::DropOwnedStatem
             {kPrivilegeNotRevoked, R"(no privileges could be revoked for "{}")", entry->name});
       }
     }
-    co_await session.access.replace_privileges(*entry, std::move(changed));
+    co_await session.catalog.replace_entry(*entry, std::move(changed));
   }
   DropCascade cascade(statement.is_cascading);
   co_await drop_entries(session, std::move(objects), cascade);
@@ -379,7 +379,7 @@ Task<> change_privileges(SessionContext& session, const ast::GrantStatement& sta
                                      privileges, /*is_all=*/privileges == kColumnPrivileges),
                         column.acl, get_acl(*entry));
     }
-    co_await session.access.replace_privileges(*entry, std::move(changed));
+    co_await session.catalog.replace_entry(*entry, std::move(changed));
   }
 }
 

@@ -8,8 +8,9 @@
 namespace tessera {
 namespace {
 
-// The margin covers the drift of monotonic clocks.
-constexpr Duration kRemovalDelay = kMaxSequenceLookupAge * 5 / 4;
+// Until then, a running statement that has the former definition finds the state retired, instead
+// of inserting its row again.
+constexpr Duration kRemovalDelay = 25s;
 
 constexpr std::string_view kRemovalAction = "remove the states of dropped sequences";
 

@@ -6,24 +6,16 @@
 #include <algorithm>
 
 #include "coordinator/commands/ddl/sequence_ddl.h"
-#include "coordinator/routines/sequences/retired_states.h"
 #include "coordinator/routines/sequences/uncommitted_states.h"
 #include "coordinator/schema/access_control/query_authorization.h"
-#include "coordinator/schema/catalog/definition_lease.h"
-#include "coordinator/schema/catalog/invalidation.h"
 
 namespace tessera {
 namespace {
 
 using Source = SessionCatalog::Source;
 
-// Bounds how long a loop that missed an invalidation uses a range from before DROP or setval.
-constexpr Duration kVerificationInterval = 1s;
-// Values are reserved one at a time, and so are consecutive across coordinators, until a loop needs
-// more reservations than this within kBurstInterval. Each further one is twice as large.
-constexpr int kMaxSingleReservationCount = 32;
-constexpr Duration kBurstInterval = 1s;
-constexpr int64_t kMaxReservationSize = 4096;
+// Limits the option CACHE.
+constexpr int64_t kMaxCacheSize = 4096;
 // A reservation is at most this fraction of the sequence's values, because it can be lost.
 constexpr int64_t kMinReservationCount = 65536;
 // A full table is emptied, which also removes dropped sequences.
@@ -65,19 +57,33 @@ Task<Sequence> open_sequence(SessionContext& session, uint32_t oid, Source sourc
   }
 }
 
-bool is_lookup_expired(const SessionContext& session, TimePoint lookup_time) {
-  return session.get_time() - lookup_time > kMaxSequenceLookupAge;
+// The state of a former id is retired, and later deleted. Its absence therefore means an unused
+// sequence only if this returns true afterwards.
+Task<bool> has_current_id(SessionContext& session, const Sequence& sequence) {
+  co_await session.transaction.get_cache_validation().apply_committed_changes();
+  const DescriptorPtr current = co_await session.catalog.find_object(sequence.relation->oid);
+  co_return current && current->id == sequence.relation->id;
 }
 
 // `numbers` are the plan's parameters after the sequence's id.
 Task<Row> run_state_plan(SessionContext& session, std::shared_ptr<const StatementPlan> plan,
-                         RelationId id, std::vector<int64_t> numbers) {
+                         RelationId id, std::vector<int64_t> numbers,
+                         ChangedKeys changed_keys = {}) {
   co_await record_state_use(session, id);
   Row parameters{Value::from_integer(static_cast<int64_t>(id))};
   for (const int64_t number : numbers) parameters.push_back(Value::from_integer(number));
-  co_return (
-      co_await session.transaction.run_plan_separately(std::move(plan), std::move(parameters)))
-      .value_or(Row());
+  std::vector<Row> rows = co_await session.transaction.read_rows_separately(
+      std::move(plan), std::move(parameters), /*snapshot=*/0, std::move(changed_keys));
+  co_return rows.empty() ? Row() : std::move(rows.front());
+}
+
+// Returns the number of setval calls, which is negative if the state has been retired.
+Task<int64_t> reset_state(SessionContext& session, RelationId id, SequencePosition position,
+                          ChangedKeys changed_keys) {
+  std::vector<int64_t> numbers{position.last_value, position.is_called ? 1 : 0};
+  const Row state = co_await run_state_plan(session, session.loop.catalog_plans.reset_sequence, id,
+                                            std::move(numbers), std::move(changed_keys));
+  co_return state.at(0).get_integer();
 }
 
 // Returns the number of values from `first` to the sequence's limit.
@@ -108,21 +114,11 @@ int64_t compute_value(const Sequence& sequence, int64_t base, absl::int128 index
 
 int64_t choose_reservation_size(const SequenceDefinition& definition, SequenceRange& range,
                                 TimePoint now) {
-  if (now - range.burst_start_time > kBurstInterval) {
-    // A loop that has used its ranges without a pause stays near their size.
-    range.reservation_size = now - range.burst_start_time > 2 * kBurstInterval
-                                 ? 1
-                                 : std::max<int64_t>(1, range.reservation_size / 2);
-    range.burst_start_time = now;
-    range.reservation_count = 0;
-  }
-  if (++range.reservation_count > kMaxSingleReservationCount) {
-    range.reservation_size = std::min(2 * range.reservation_size, kMaxReservationSize);
-  }
+  const int64_t size = std::max(range.sizer.choose_size(now), range.waiter_count + 1);
   const absl::int128 limit =
       count_values_from(definition, get_cycle_start(definition)) / kMinReservationCount;
-  return std::max(std::min(definition.cache_size, kMaxReservationSize),
-                  static_cast<int64_t>(std::min<absl::int128>(range.reservation_size, limit)));
+  return std::max(std::min(definition.cache_size, kMaxCacheSize),
+                  static_cast<int64_t>(std::min<absl::int128>(size, limit)));
 }
 
 // Returns the position of a sequence without a state row.
@@ -190,11 +186,9 @@ Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, Seq
   const Row state =
       co_await run_state_plan(session, session.loop.catalog_plans.reserve_sequence_values,
                               sequence.relation->id, std::move(numbers));
-  if (is_lookup_expired(session, range.verification_time)) {
-    range.verified_generation = 0;
-    co_return false;
-  }
-  if (state[0].get_integer() < 0) co_return false;
+  const bool is_current = state[0].get_integer() >= 0 && co_await has_current_id(session, sequence);
+  range.sizer.record_end(session.get_time());
+  if (!is_current) co_return false;
   range.reset_count = state[0].get_integer();
   range.reservation_timestamp =
       session.transaction.get_distributed_transaction().get_latest_timestamp();
@@ -204,19 +198,29 @@ Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, Seq
   co_return true;
 }
 
-// Discards the range after a setval. Has no effect if the sequence `oid` now has another id.
-Task<> verify_range(SessionContext& session, uint32_t oid, RelationId id, SequenceRange& range) {
-  const uint64_t generation = session.loop.descriptor_cache.get_generation();
-  const TimePoint start_time = session.get_time();
-  if ((co_await load_sequence(session, oid, Source::kCatalog)).relation->id != id) co_return;
-  if (range.next_index < range.end_index) {
-    const Row state =
-        co_await run_state_plan(session, session.loop.catalog_plans.select_sequence_state, id, {});
+// Makes `range` valid for `sequence`, with at least one value. Returns false if its state can have
+// been retired.
+Task<bool> refill_range(SessionContext& session, const Sequence& sequence, SequenceRange& range) {
+  range.is_busy = true;
+  const absl::Cleanup release_range = [&range] {
+    range.is_busy = false;
+    range.released.notify_all();
+  };
+  if (!range.is_empty()) {
+    const Row state = co_await run_state_plan(
+        session, session.loop.catalog_plans.select_sequence_state, sequence.relation->id, {});
     if (state.empty() || state[0].get_integer() != range.reset_count)
       range.next_index = range.end_index;
   }
-  range.verified_generation = generation;
-  range.verification_time = start_time;
+  if (range.is_empty() && !co_await reserve_values(session, sequence, range)) co_return false;
+  range.verified_entry = sequence.relation;
+  co_return true;
+}
+
+Task<> wait_for_refill(SessionContext& session, SequenceRange& range) {
+  ++range.waiter_count;
+  const absl::Cleanup end_wait = [&range] { --range.waiter_count; };
+  co_await session.transaction.wait_on_queue(range.released);
 }
 
 std::shared_ptr<SequenceRange> open_range(SequenceRanges& ranges, RelationId id) {
@@ -283,11 +287,13 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, SequenceArg
   if (entry == nullptr) return std::nullopt;
   const ResolvedName& resolved = *entry;
   if ((argument.needs_privilege && !resolved.has_privilege) ||
-      resolved.catalog_stamp != session.catalog.get_stamp() ||
-      resolved.range->next_index == resolved.range->end_index ||
-      resolved.range->verification_time < session.get_time() - kVerificationInterval ||
+      resolved.catalog_stamp != session.catalog.get_stamp() || resolved.range->is_empty() ||
       !session.access_share_locks.try_lock_tables({&resolved.sequence, 1})) {
     return std::nullopt;
+  }
+  if (!session.transaction.get_cache_validation().try_use_cache()) {
+    if (!session.statement->has_deferred_validation) return std::nullopt;
+    ++session.sequence_values.unvalidated_count;
   }
   check_writable(session, *resolved.sequence, "nextval()");
   return take_value(session, resolved);
@@ -298,33 +304,20 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
   const uint32_t oid = co_await resolve_sequence_oid(session, argument);
   Sequence sequence = co_await open_sequence(session, oid, Source::kCache);
   check_writable(session, *sequence.relation, "nextval()");
-  // Later invalidations are concurrent with this call, so it need not observe them.
-  const uint64_t generation = session.loop.descriptor_cache.get_generation();
-  const TimePoint oldest_verification_time = std::max(
-      session.get_time() - kVerificationInterval, session.access_share_locks.get_min_read_time());
   for (;; sequence = co_await load_sequence(session, oid, Source::kCache)) {
     if (argument.needs_privilege)
       co_await session.access.require_privilege(sequence.relation,
                                                 kUsagePrivilege | kUpdatePrivilege);
-    const RelationId id = sequence.relation->id;
-    const std::shared_ptr<SequenceRange> range = open_range(session.loop.sequence_ranges, id);
-    const bool is_verified = range->verified_generation >= generation &&
-                             range->verification_time >= oldest_verification_time;
-    if (!is_verified || range->next_index == range->end_index) {
+    const std::shared_ptr<SequenceRange> range =
+        open_range(session.loop.sequence_ranges, sequence.relation->id);
+    // No invalidation replaces an entry among the transaction's own changes.
+    if (range->verified_entry != sequence.relation || range->is_empty() ||
+        session.catalog.has_changed_entry(*sequence.relation)) {
       if (range->is_busy) {
-        co_await session.transaction.wait_on_queue(range->released);
+        co_await wait_for_refill(session, *range);
         continue;
       }
-      range->is_busy = true;
-      const absl::Cleanup release_range = [&] {
-        range->is_busy = false;
-        range->released.notify_all();
-      };
-      if (!is_verified) {
-        co_await verify_range(session, oid, id, *range);
-        continue;
-      }
-      if (!co_await reserve_values(session, sequence, *range)) {
+      if (!co_await refill_range(session, sequence, *range)) {
         session.loop.descriptor_cache.invalidate_descriptor(sequence.relation);
         continue;
       }
@@ -368,23 +361,19 @@ Task<SequencePosition> read_sequence_position(SessionContext& session, SequenceA
     if (const auto position = co_await read_dumped_position(session, argument, follows_name))
       co_return *position;
   }
-  const TimePoint lookup_time = session.get_time();
   const uint32_t oid = co_await resolve_sequence_oid(session, argument);
   const Sequence sequence = co_await load_sequence(session, oid, Source::kCatalog);
   co_await session.access.require_privilege(sequence.relation, kReadPrivileges);
   const Row state = co_await run_state_plan(
       session, session.loop.catalog_plans.select_sequence_state, sequence.relation->id, {});
-  if (is_lookup_expired(session, lookup_time))
+  if (!co_await has_current_id(session, sequence))
     co_return co_await read_sequence_position(session, argument, follows_name);
   co_return compute_position(sequence, state);
 }
 
 Task<bool> store_sequence_position(SessionContext& session, RelationId id,
                                    SequencePosition position) {
-  std::vector<int64_t> numbers{position.last_value, position.is_called ? 1 : 0};
-  const Row state = co_await run_state_plan(session, session.loop.catalog_plans.reset_sequence, id,
-                                            std::move(numbers));
-  co_return state.at(0).get_integer() >= 0;
+  co_return co_await reset_state(session, id, position, {}) >= 0;
 }
 
 Task<SequencePosition> retire_sequence_state(SessionContext& session,
@@ -414,7 +403,6 @@ Task<> free_sequence_state(SessionContext& session, const RelationDescriptor& re
 
 Task<> set_sequence_value(SessionContext& session, SequenceArgument argument, int64_t value,
                           bool is_called) {
-  const TimePoint lookup_time = session.get_time();
   argument = {.oid = co_await resolve_sequence_oid(session, argument)};
   const Sequence sequence = co_await open_sequence(session, argument.oid, Source::kCatalog);
   co_await session.access.require_privilege(sequence.relation, kUpdatePrivilege);
@@ -425,17 +413,18 @@ Task<> set_sequence_value(SessionContext& session, SequenceArgument argument, in
                    R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))", value,
                    sequence.relation->name, definition.min_value, definition.max_value);
   }
-  LoopContext& loop = session.loop;
   co_await session.transaction.get_distributed_transaction().verify_advisory_locks();
-  if (!co_await store_sequence_position(session, sequence.relation->id, {value, is_called}) ||
-      is_lookup_expired(session, lookup_time)) {
+  const CatalogKey key = get_oid_key(*sequence.relation);
+  ChangedKeys changed_keys;
+  if (sequence.relation->persistence != RelationPersistence::kTemporary)
+    changed_keys.keys.push_back(key);
+  const absl::Cleanup discard_range = [&] { session.loop.descriptor_cache.invalidate_key(key); };
+  const SequencePosition position{value, is_called};
+  if (co_await reset_state(session, sequence.relation->id, position, std::move(changed_keys)) < 0 ||
+      !co_await has_current_id(session, sequence)) {
     co_return co_await set_sequence_value(session, argument, value, is_called);
   }
   if (is_called) session.sequence_values.current_values[sequence.relation->oid] = value;
-  std::vector<CatalogKey> keys{get_oid_key(*sequence.relation)};
-  loop.descriptor_cache.invalidate_key(keys.front());
-  if (!co_await broadcast_invalidation(loop, std::move(keys)))
-    co_await record_missed_change(session);
 }
 
 }  // namespace tessera

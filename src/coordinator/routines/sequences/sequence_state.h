@@ -6,6 +6,7 @@
 #include <string>
 
 #include "catalog/relation_descriptor.h"
+#include "coordinator/routines/sequences/reservation_sizer.h"
 #include "runtime/wait_queue.h"
 
 namespace tessera {
@@ -22,6 +23,8 @@ struct SequenceArgument {
 // The values of one sequence that an event loop has reserved for its sessions. An index counts
 // increments from `base`.
 struct SequenceRange {
+  [[nodiscard]] bool is_empty() const { return next_index == end_index; }
+
   int64_t base = 0;
   int64_t next_index = 0;
   int64_t end_index = 0;
@@ -29,14 +32,12 @@ struct SequenceRange {
   int64_t reset_count = 0;
   // Not below the reservation's commit. A transaction that takes a value commits at or above it.
   Timestamp reservation_timestamp = 0;
-  // When the sequence was last known to exist with `reset_count`, and the descriptor cache's
-  // generation then; 0 if it never was.
-  TimePoint verification_time;
-  uint64_t verified_generation = 0;
-  // The reservations since `burst_start_time`, and the size of the last one.
-  TimePoint burst_start_time;
-  int reservation_count = 0;
-  int64_t reservation_size = 1;
+  // The cache entry of the sequence that preceded the last read of `reset_count`. Each setval
+  // invalidates that entry.
+  std::shared_ptr<const RelationDescriptor> verified_entry;
+  ReservationSizer sizer;
+  // The sessions that wait for `released`.
+  int64_t waiter_count = 0;
   // One session at a time waits for a shard, so that each session's values are in order.
   bool is_busy = false;
   WaitQueue released;
@@ -52,6 +53,8 @@ struct SessionSequenceValues {
   // The sequence of the last nextval.
   uint32_t last_oid = 0;
   uint64_t nextval_count = 0;
+  // Those calls that have preceded the validation of the cache.
+  uint64_t unvalidated_count = 0;
   // The next commit calls start_retired_state_removal.
   bool has_retired_state = false;
   // The sequence ids that the transaction `defining_transaction_id` has allocated, and whether each

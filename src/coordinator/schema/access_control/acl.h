@@ -22,6 +22,7 @@ class RoleRights {
   // The rights of the bootstrap role.
   RoleRights() = default;
   RoleRights(const RoleDirectory& roles, uint32_t role_oid, uint32_t database_owner_oid);
+  bool operator==(const RoleRights&) const = default;
 
   [[nodiscard]] uint32_t get_role_oid() const { return role_oid_; }
   [[nodiscard]] bool is_superuser() const { return is_superuser_; }

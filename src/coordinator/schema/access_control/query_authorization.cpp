@@ -14,10 +14,7 @@ Task<DescriptorPtr> find_cached_entry(SessionContext& session, const QualifiedNa
 // A plan outlives changes of privileges, so those in its own descriptors can be outdated.
 Task<DescriptorPtr> load_current_entry(SessionContext& session, const RelationDescriptor& planned) {
   if (planned.version == 0) co_return get_system_table(planned).descriptor;
-  const bool can_be_outdated =
-      has_announced_privilege_change(session.loop) && !session.loop.catalog_state.outage_start_time;
-  DescriptorPtr entry = co_await session.catalog.find_object(
-      planned.oid, can_be_outdated ? CatalogStore::Source::kCatalog : CatalogStore::Source::kCache);
+  DescriptorPtr entry = co_await session.catalog.find_object(planned.oid);
   if (entry) co_return entry;
   throw SqlError(SqlState::kStalePlan, R"(relation "{}" has been dropped)", planned.name);
 }

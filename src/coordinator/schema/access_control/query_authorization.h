@@ -6,14 +6,13 @@
 #include <span>
 
 #include "coordinator/execution/compiled_statement.h"
-#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/state/session_context.h"
 #include "sql/binder/row_security_rules.h"
 
 // Checks the current role's privileges for reading and writing rows. The functions throw 42501.
 namespace tessera {
 
-// Whether `compiled` can run without authorize_statement.
+// Whether `compiled` can run without authorize_statement, provided that the cache is valid.
 inline bool is_statement_authorized(const SessionContext& session,
                                     const CompiledStatement& compiled) {
   const uint32_t role_oid = session.settings.get_current_role().oid;
@@ -23,11 +22,7 @@ inline bool is_statement_authorized(const SessionContext& session,
          (compiled.authorization.role_oid == role_oid &&
           compiled.authorization.cache_generation ==
               session.loop.descriptor_cache.get_generation() &&
-          session.catalog.get_generation() != 0 &&
-          session.get_time() < session.loop.role_cache.refresh_time &&
-          is_lease_confirmed(session.loop, session.transaction) &&
-          !has_announced_definition_change(session.loop) &&
-          !has_announced_privilege_change(session.loop));
+          session.catalog.get_generation() != 0);
 }
 Task<> authorize_statement(SessionContext& session,
                            std::shared_ptr<const CompiledStatement> compiled);

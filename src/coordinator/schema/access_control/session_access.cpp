@@ -2,9 +2,6 @@
 
 #include "catalog/entry_types.h"
 #include "coordinator/schema/access_control/role_changes.h"
-#include "coordinator/schema/catalog/definition_lease.h"
-#include "coordinator/schema/catalog/invalidation.h"
-#include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/state/session_context.h"
 #include "sql/parser/ast_access_control.h"
 #include "types/defined_types.h"
@@ -12,15 +9,10 @@
 namespace tessera {
 namespace {
 
-constexpr Duration kRevisionLifetime = kDefinitionLeaseDuration;
 // That of the catalog, which DDL needs anyway.
 constexpr ShardId kRoleLockShardId = 0;
 
 CatalogKey make_role_changes_key() { return {kRoleListDatabaseOid, "pg_catalog", "role changes"}; }
-
-bool can_change_be_announced(const LoopContext& loop) {
-  return can_be_announced(loop, kRoleListOid) || can_be_announced(loop, kPrivilegeListOid);
-}
 
 }  // namespace
 
@@ -43,79 +35,7 @@ std::shared_ptr<const RoleDirectory> SessionAccess::decode_roles(const Descripto
   return cache.roles;
 }
 
-Task<> SessionAccess::verify_revision() {
-  RoleCache& cache = session_.loop.role_cache;
-  const TimePoint start_time = session_.get_time();
-  cache.refresh_time = cache.expiry_time;
-  co_await fetch_lock_announcements(session_.loop, session_.transaction);
-  co_await renew_definition_lease(session_.loop, session_.transaction);
-  // A change that this loop has not acknowledged commits only after the lease.
-  const TimePoint expiry_time = std::clamp(session_.loop.catalog_state.lease_expiry_time,
-                                           start_time, start_time + kRevisionLifetime);
-  std::optional<uint64_t> announcement_count;
-  if (!can_change_be_announced(session_.loop)) announcement_count = cache.announcement_count;
-  const DescriptorPtr entry =
-      co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCatalog);
-  const uint64_t revision = decode_roles(entry)->get_list().revision();
-  // The end of an announcement invalidates by itself.
-  if (std::exchange(cache.verified_revision, revision) != revision ||
-      session_.loop.lock_announcements.contains(kPrivilegeListOid))
-    session_.loop.descriptor_cache.invalidate_all_keys();
-  cache.refresh_time = expiry_time - kRevisionLifetime / 2;
-  cache.expiry_time = expiry_time;
-  cache.verified_announcement_count = announcement_count;
-  cache.verified_revocation_count = entry ? entry->lock_revocation_count : 0;
-}
-
-Task<bool> SessionAccess::confirm_revision() {
-  LoopContext& loop = session_.loop;
-  RoleCache& cache = loop.role_cache;
-  if (cache.verified_announcement_count != cache.announcement_count) co_return false;
-  const TimePoint start_time = session_.get_time();
-  if (start_time < cache.confirmation_expiry_time) co_return true;
-  const ClusterMap& map = loop.cluster_view.get_map();
-  ShardId shard_id = 0;
-  while (shard_id < map.shards.size() && !has_live_majority(map, shard_id)) ++shard_id;
-  if (shard_id == map.shards.size()) co_return false;
-  // The lock keeps the request from waiting for a change whose home shard is unavailable.
-  const auto transaction = loop.transaction_driver->create_transaction();
-  transaction->begin_statement({});
-  const auto stream = transaction->start_request(
-      {.shards = {{.shard_id = shard_id}},
-       .relation = {make_revocation_relation_id(kRoleListOid), cache.verified_revocation_count},
-       .takes_locks = true,
-       .relation_lock = {LockMode::kAccessShare, LockWaitPolicy::kNoWait}});
-  try {
-    std::string batch;
-    co_await stream->read_batch(batch);
-  } catch (const SqlError&) {
-    co_return false;
-  }
-  cache.confirmation_expiry_time = start_time + kRevisionLifetime;
-  co_return cache.verified_announcement_count == cache.announcement_count;
-}
-
 Task<std::shared_ptr<const RoleDirectory>> SessionAccess::load_roles() {
-  co_await confirm_definition_lease(session_.loop, session_.transaction);
-  const RoleCache& cache = session_.loop.role_cache;
-  const bool has_ended_announcement =
-      cache.verified_announcement_count != cache.announcement_count &&
-      !can_change_be_announced(session_.loop);
-  if (session_.get_time() >= cache.refresh_time || has_ended_announcement) {
-    // The outage of the catalog's shard can become known only during the verification.
-    std::exception_ptr failure;
-    while (!is_extended_by_outage(session_.loop, cache.expiry_time) ||
-           !co_await confirm_revision()) {
-      if (failure) std::rethrow_exception(failure);
-      try {
-        co_await verify_revision();
-        break;
-      } catch (const SqlError& error) {
-        if (error.sqlstate != SqlState::kSerializationFailure) throw;
-        failure = std::current_exception();
-      }
-    }
-  }
   co_return add_role_changes(decode_roles(
       co_await session_.catalog.find_entry(make_roles_key(), CatalogStore::Source::kCache)));
 }
@@ -126,8 +46,12 @@ Task<RoleRights> SessionAccess::load_rights() {
 
 Task<RoleRights> SessionAccess::load_rights(uint32_t role_oid) {
   if (role_oid == kBootstrapRoleOid) co_return RoleRights();
-  const auto roles = co_await load_roles();
+  // Its lookup validates the cache.
   const DescriptorPtr database = co_await load_database();
+  const DescriptorPtr unchanged_roles =
+      session_.catalog.has_changes() ? nullptr
+                                     : session_.loop.change_tracker.find_unchanged_roles(role_oid);
+  const auto roles = unchanged_roles ? decode_roles(unchanged_roles) : co_await load_roles();
   co_return RoleRights(*roles, role_oid, get_owner_oid(*database));
 }
 
@@ -279,13 +203,17 @@ Task<> SessionAccess::store_role_changes() {
 Task<> SessionAccess::store_roles(proto::RoleList list) {
   const DescriptorPtr old_entry = co_await session_.catalog.lock_entry(make_roles_key());
   RelationDescriptor entry = old_entry ? *old_entry : make_role_list_entry();
-  AccessShareLocks& locks = session_.access_share_locks;
-  if (co_await locks.announce_lock(kRoleListOid) == AnnouncementResult::kIncomplete) {
-    entry.lock_revocation_count =
-        co_await locks.revoke_locks(kRoleListOid, entry.lock_revocation_count);
-  }
   list.set_revision(session_.loop.id_allocator.allocate_unique_id());
   entry.definition = RoleListDefinition{list.SerializeAsString()};
+  const auto old_roles = decode_roles(old_entry);
+  const RoleDirectory new_roles(list.SerializeAsString(), session_.loop.options.user);
+  for (const RoleDirectory* roles : {old_roles.get(), &new_roles}) {
+    for (const proto::Role& role : roles->get_list().roles()) {
+      if (RoleRights(*old_roles, role.oid(), /*database_owner_oid=*/0) !=
+          RoleRights(new_roles, role.oid(), /*database_owner_oid=*/0))
+        session_.catalog.stage_entry(make_rights_key(role.oid()), nullptr);
+    }
+  }
   if (old_entry) {
     co_await session_.catalog.replace_entry(*old_entry, std::move(entry));
   } else {
@@ -293,43 +221,9 @@ Task<> SessionAccess::store_roles(proto::RoleList list) {
   }
 }
 
-Task<> SessionAccess::replace_revision() {
-  const auto roles = co_await lock_roles();
-  if (!session_.catalog.get_changes().contains(make_roles_key()))
-    co_await store_roles(roles->get_list());
-}
-
 Task<> SessionAccess::overwrite_roles(proto::RoleList list) {
   co_await lock_roles();
   co_await store_roles(std::move(list));
-}
-
-Task<> SessionAccess::announce_routine_changes() {
-  const AnnouncementResult result =
-      co_await session_.access_share_locks.announce_lock(kRoleListOid);
-  if (result == AnnouncementResult::kIncomplete) co_await replace_revision();
-}
-
-bool SessionAccess::has_privilege_changes() const {
-  return std::ranges::any_of(privilege_keys_, [this](const CatalogKey& key) {
-    return session_.catalog.get_changes().contains(key);
-  });
-}
-
-Task<bool> SessionAccess::announce_privilege_changes() {
-  privilege_keys_.clear();
-  if (session_.catalog.get_changes().contains(make_roles_key())) co_return true;
-  co_return co_await session_.access_share_locks.announce_lock(kPrivilegeListOid) !=
-      AnnouncementResult::kIncomplete;
-}
-
-Task<> SessionAccess::replace_privileges(const RelationDescriptor& old_entry,
-                                         RelationDescriptor entry) {
-  if (!session_.catalog.has_changes()) privilege_keys_.clear();
-  // Only this session uses its temporary relations.
-  if (entry.persistence != RelationPersistence::kTemporary)
-    privilege_keys_.push_back(get_oid_key(old_entry));
-  co_await session_.catalog.replace_entry(old_entry, std::move(entry));
 }
 
 uint32_t SessionAccess::resolve_role(const RoleDirectory& roles, std::string_view role) const {

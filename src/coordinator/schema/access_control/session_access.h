@@ -59,18 +59,8 @@ class SessionAccess {
   void set_role_changes(proto::RoleChanges changes);
   // Writes them to the catalog. Call it before the commit.
   Task<> store_role_changes();
-  // Call it before committing a change of a routine. Each loop then either stops confirming its
-  // cached routines, or finds a new revision of the roles.
-  Task<> announce_routine_changes();
-  [[nodiscard]] bool has_privilege_changes() const;
-  // Call it before committing those. Returns false if a loop can have missed the announcement, and
-  // the caller must therefore call replace_revision.
-  Task<bool> announce_privilege_changes();
-  Task<> replace_revision();
   // Replaces all roles and stored settings. Only a standby may, since it has no other writer.
   Task<> overwrite_roles(proto::RoleList list);
-  // Like CatalogStore::replace_entry, for a new owner or access control list.
-  Task<> replace_privileges(const RelationDescriptor& old_entry, RelationDescriptor entry);
   // Returns the OID of a role of the syntax tree. Throws 42704, also for "public".
   [[nodiscard]] uint32_t resolve_role(const RoleDirectory& roles, std::string_view role) const;
 
@@ -82,10 +72,6 @@ class SessionAccess {
   [[nodiscard]] DescriptorPtr find_role_changes() const;
   std::shared_ptr<const RoleDirectory> add_role_changes(
       std::shared_ptr<const RoleDirectory> committed);
-  // See RoleCache.
-  Task<> verify_revision();
-  // Returns false unless the verified revision is current, although the catalog is unavailable.
-  Task<bool> confirm_revision();
   std::shared_ptr<const RoleDirectory> decode_roles(const DescriptorPtr& entry);
 
   SessionContext& session_;
@@ -95,8 +81,6 @@ class SessionAccess {
     DescriptorPtr changes;
     std::shared_ptr<const RoleDirectory> roles;
   } merged_;
-  // The entries of replace_privileges. Those of an aborted transaction can remain.
-  std::vector<CatalogKey> privilege_keys_;
 };
 
 }  // namespace tessera

@@ -27,7 +27,6 @@ Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_
                          std::set<RelationId>& upgraded_ids) {
   const TimePoint read_time = session.get_time();
   const std::vector<Row> rows = co_await read_catalog_rows(session, database_oid);
-  const TimePoint load_time = session.get_time();
   TimeSlice time_slice(session.loop.event_loop);
   bool has_started_upgrade = false;
   for (const Row& row : rows) {
@@ -45,10 +44,9 @@ Task<> prefetch_database(SessionContext& session, uint32_t database_oid, uint64_
     }
     if (!list_unverified_indexes(*entry, session.loop.cluster_view.get_map().lost_id_block).empty())
       start_index_verification(session.loop);
-    session.loop.descriptor_cache.export_entry(get_oid_key(*entry), {entry, read_time, load_time},
-                                               generation);
+    session.loop.descriptor_cache.export_entry(get_oid_key(*entry), {entry, read_time}, generation);
   }
-  // The default search_path starts with this schema. Its absence must be read after the tables.
+  // The default search_path starts with this schema.
   CatalogKey user_schema_key{.database_oid = database_oid, .name = session.loop.options.user};
   co_await session.catalog.find_entry(std::move(user_schema_key), CatalogStore::Source::kCatalog);
 }

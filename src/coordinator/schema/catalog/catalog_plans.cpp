@@ -1,7 +1,5 @@
 #include "coordinator/schema/catalog/catalog_plans.h"
 
-#include <tuple>
-
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 #include "storage/change_index.h"
@@ -145,17 +143,20 @@ CatalogPlans::CatalogPlans() {
       "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1 "
       "WHERE stored.descriptor < $1");
   select_map_version = plan_text(query + " WHERE database_oid = -4 AND schema = '' AND name = ''");
-  const auto plan_id_row = [&](int database_oid) {
-    return std::pair(
-        plan_text(
-            fmt::format("INSERT INTO tessera_catalog VALUES ({}, '', '', $1) "
-                        "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1",
-                        database_oid)),
-        plan_text(fmt::format("{} WHERE database_oid = {} AND schema = '' AND name = ''", query,
-                              database_oid)));
-  };
-  std::tie(record_lost_invalidation, select_lost_invalidation) = plan_id_row(-5);
-  std::tie(record_missed_change, select_missed_change) = plan_id_row(-7);
+  // Releases up to 0.8 have left a row under each of -5 and -7.
+  append_to_change_log = plan_text(R"(
+      INSERT INTO tessera_catalog AS stored VALUES (-8, '', '', $2::bytea), (-8, $5::text, '', $1::bytea)
+      ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = CASE
+        WHEN stored.schema <> '' OR stored.descriptor < $3::bytea THEN excluded.descriptor
+        ELSE decode(lpad((encode(substr(stored.descriptor, 1, 20), 'escape')::int8 +
+                          length($1))::text, 20, '0'), 'escape') ||
+             substr(stored.descriptor || $1,
+                    greatest(20, length(stored.descriptor) + length($1) - $4::int4) + 1) END
+      RETURNING schema, substr(descriptor, 1, 20))");
+  select_change_log =
+      plan_text("SELECT schema, descriptor FROM tessera_catalog WHERE database_oid = -8");
+  delete_pending_change = plan_text(
+      "DELETE FROM tessera_catalog WHERE database_oid = -8 AND schema = $1 AND name = ''");
   insert_uncommitted_sequence = plan_text(
       "INSERT INTO tessera_catalog VALUES (-6, $1::int8::text, "
       "$2::int8::text || ' ' || $3::int8::text || ' ' || $4::int8::text, '') "

@@ -80,12 +80,13 @@ struct CatalogPlans {
   std::shared_ptr<const StatementPlan> select_announcements;
   std::shared_ptr<const StatementPlan> raise_map_version;
   std::shared_ptr<const StatementPlan> select_map_version;
-  // The row of catalog/lost_invalidations.h, which has an id ($1) as a decimal number.
-  std::shared_ptr<const StatementPlan> record_lost_invalidation;
-  std::shared_ptr<const StatementPlan> select_lost_invalidation;
-  // The same for the row of rule 4 in definition_lease.h.
-  std::shared_ptr<const StatementPlan> record_missed_change;
-  std::shared_ptr<const StatementPlan> select_missed_change;
+  // The rows of catalog/change_log.h. A query returns a transaction id as text, which is empty in
+  // the log's row, and bytes. The parameters are the keys, the row of a new log, the encoded
+  // position at which that starts, the log's maximum size and the transaction id.
+  std::shared_ptr<const StatementPlan> append_to_change_log;
+  std::shared_ptr<const StatementPlan> select_change_log;
+  // $1 is the transaction id.
+  std::shared_ptr<const StatementPlan> delete_pending_change;
   // The rows of sequences/uncommitted_states.h: a sequence id ($1), and the transaction id ($2),
   // node id ($3) and incarnation ($4) of its creator.
   std::shared_ptr<const StatementPlan> insert_uncommitted_sequence;

@@ -11,6 +11,11 @@ namespace tessera {
 
 // No database has this OID, so no name of a statement resolves to the entry of the roles.
 inline constexpr uint32_t kRoleListDatabaseOid = 1;
+inline CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles"}; }
+// No entry has this key. A transaction lists it if it changes the RoleRights of that role.
+inline CatalogKey make_rights_key(uint32_t role_oid) {
+  return {kRoleListDatabaseOid, "pg_catalog", "rights", std::to_string(role_oid)};
+}
 
 // Returns the level for locking and writing the row, unless that is the transaction's. Changes of
 // roles are merged into the newest list, whatever the transaction's snapshot is.

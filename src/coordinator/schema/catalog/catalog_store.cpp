@@ -6,10 +6,7 @@
 #include "common/shared_memory_pool.h"
 #include "coordinator/schema/catalog/catalog_setup.h"
 #include "coordinator/schema/catalog/column_numbering.h"
-#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/definition_log.h"
-#include "coordinator/schema/catalog/invalidation.h"
-#include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/access_share_locks.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/state/undo_scope.h"
@@ -51,28 +48,6 @@ std::vector<DescriptorPtr> decode_catalog_rows(const std::vector<Row>& rows, Cat
     entries.push_back(entry);
   }
   return entries;
-}
-
-// Such a cached entry does not expire, so that statements on tables do not depend on the catalog's
-// shard. For the absence of a schema, see SessionCatalog::search_schemas.
-bool is_checked_by_shards(const CatalogKey& key, const DescriptorPtr& entry) {
-  return entry ? entry->kind == RelationKind::kTable
-               : key.is_name() && key.schema.empty() && key.database_oid != 0;
-}
-
-// Implements rule 4 of definition_lease.h. `entry` can be null.
-bool needs_confirmation(const CatalogKey& key, const DescriptorCache::Entry* entry) {
-  return entry != nullptr && !is_checked_by_shards(key, entry->descriptor) &&
-         !(entry->descriptor && entry->descriptor->kind == RelationKind::kSequence);
-}
-
-bool is_leased(const LoopContext& loop, const DescriptorCache::Entry& entry, TimePoint now) {
-  return now < entry.expiry_time && !has_announced_definition_change(loop);
-}
-
-// Whether `key` is that of a database, a schema or the roles.
-bool is_authorization_key(const CatalogKey& key) {
-  return key.is_name() && (key.schema.empty() || key.schema == "pg_catalog");
 }
 
 // Returns `entry`, which can be null, and the entries that point to its indexes and partitions.
@@ -141,37 +116,34 @@ std::vector<DescriptorPtr> list_existing_entries(
 
 }  // namespace
 
-Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
-                                             TimePoint min_read_time) {
+bool CatalogStore::is_lookup_blocked(const CatalogKey& key, Source source) {
+  return (source == Source::kCache && !transaction_.get_cache_validation().try_use_cache()) ||
+         loop_.change_tracker.is_pending(key);
+}
+
+Task<> CatalogStore::prepare_lookup(const CatalogKey& key, Source source) {
+  CacheValidation& validation = transaction_.get_cache_validation();
+  if (source == Source::kCache && !validation.try_use_cache()) co_await validation.validate_cache();
+  co_await loop_.change_tracker.wait_for_pending_changes(key, transaction_);
+}
+
+Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source) {
   if (const auto change = get_changes().find(key); change != get_changes().end())
     co_return resolve_change(get_changes(), change->second);
+  if (is_lookup_blocked(key, source)) co_await prepare_lookup(key, source);
   DescriptorCache& cache = loop_.descriptor_cache;
-  if (source == Source::kCache && !is_lease_confirmed(loop_, transaction_)) {
-    if (cache.find_entry(key) == nullptr) cache.import_entry(key);
-    if (needs_confirmation(key, cache.find_entry(key)))
-      co_await confirm_definition_lease(loop_, transaction_);
-  }
   const TimePoint now = loop_.event_loop.get_time();
   if (source == Source::kCache) {
-    min_read_time = std::max(min_read_time, table_locks_.get_min_read_time());
     const auto find_usable_entry = [&]() -> const DescriptorCache::Entry* {
       const DescriptorCache::Entry* cached = cache.find_entry(key);
-      if (cached == nullptr || cached->read_time < min_read_time) return nullptr;
-      const bool is_routine =
-          cached->descriptor && cached->descriptor->kind == RelationKind::kRoutine;
-      const bool is_valid =
-          is_leased(loop_, *cached, now) || (is_routine && are_routines_confirmed(loop_)) ||
-          (is_authorization_key(key) &&
-           is_extended_by_outage(loop_, cached->read_time + kUncheckedEntryLifetime));
-      return is_valid || is_checked_by_shards(key, cached->descriptor) ? cached : nullptr;
+      return cached != nullptr && cached->read_time >= table_locks_.get_min_read_time() ? cached
+                                                                                        : nullptr;
     };
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
     cache.import_entry(key);
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
   }
   co_await initialize_catalog();
-  if (source == Source::kCache) co_await renew_definition_lease(loop_, transaction_);
-  const TimePoint expiry_time = loop_.catalog_state.lease_expiry_time;
   const uint64_t generation = cache.get_generation();
   const uint64_t shared_generation = cache.get_shared_generation();
   const DescriptorCache::Entry* previous = cache.find_entry(key);
@@ -186,10 +158,7 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
     if (!descriptor || (key.is_name() && get_name_key(*descriptor) != key))
       co_return co_await find_entry(std::move(key), Source::kCatalog);
   }
-  const DescriptorCache::Entry entry{.descriptor = descriptor,
-                                     .read_time = now,
-                                     .load_time = loop_.event_loop.get_time(),
-                                     .expiry_time = expiry_time};
+  const DescriptorCache::Entry entry{.descriptor = descriptor, .read_time = now};
   cache.store_entry(key, entry, generation);
   cache.export_entry(key, entry, shared_generation);
   co_return descriptor;
@@ -197,26 +166,22 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
 
 Task<std::vector<DescriptorPtr>> CatalogStore::list_overloads(CatalogKey key, Source source) {
   DescriptorCache& cache = loop_.descriptor_cache;
-  if (source == Source::kCache) co_await confirm_definition_lease(loop_, transaction_);
+  if (is_lookup_blocked(key, source)) co_await prepare_lookup(key, source);
   const TimePoint now = loop_.event_loop.get_time();
   std::vector<uint32_t> oids;
   if (const auto* cached = cache.find_entry(key);
       source == Source::kCache && cached != nullptr &&
-      cached->read_time >= table_locks_.get_min_read_time() &&
-      (is_leased(loop_, *cached, now) || are_routines_confirmed(loop_))) {
+      cached->read_time >= table_locks_.get_min_read_time()) {
     oids = cached->overload_oids;
   } else {
     co_await initialize_catalog();
-    if (source == Source::kCache) co_await renew_definition_lease(loop_, transaction_);
-    const TimePoint expiry_time = loop_.catalog_state.lease_expiry_time;
     const uint64_t generation = cache.get_generation();
     Row parameters = make_key_parameters(key);
     parameters.pop_back();
     const std::vector<Row> rows = co_await transaction_.read_rows_separately(
         loop_.catalog_plans.select_overloads, std::move(parameters));
     for (const Row& row : rows) oids.push_back(row[0].get_integer());
-    cache.store_entry(key, {.read_time = now, .overload_oids = oids, .expiry_time = expiry_time},
-                      generation);
+    cache.store_entry(key, {.read_time = now, .overload_oids = oids}, generation);
   }
   const auto has_name = [&](const DescriptorPtr& entry) {
     return entry && entry->kind == RelationKind::kRoutine && entry->name == key.name &&
@@ -522,7 +487,6 @@ Task<> CatalogStore::overwrite_entries(std::span<const DescriptorPtr> old_entrie
   const std::vector<DescriptorPtr> old_rows = add_index_entries(old_entries);
   const std::vector<DescriptorPtr> new_rows = add_index_entries(new_entries);
   ++change_count_;
-  has_unchecked_changes_ = true;
   co_await write_catalog_rows(transaction_, loop_.catalog_plans, old_rows, new_rows);
   for (const DescriptorPtr& entry : old_rows) record_change(*entry, nullptr);
   for (const DescriptorPtr& entry : new_rows) record_change(*entry, entry);
@@ -610,9 +574,6 @@ void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
   const bool keeps_name = old_entry != nullptr && new_entry != nullptr &&
                           get_name_key(*old_entry) == get_name_key(*new_entry);
   const bool adds_name = new_entry != nullptr && !keeps_name;
-  // Nothing reads a publication from the cache.
-  has_unchecked_changes_ |=
-      entry.kind != RelationKind::kPublication && (adds_name || entry.kind != RelationKind::kTable);
   if (adds_name && !entry.schema.empty() && entry.database_oid != 0)
     new_names_.push_back(entry.get_qualified_name());
   for (const Partition& partition : entry.partitioning.get_tree().partitions) {
@@ -623,12 +584,8 @@ void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,
         (old_partition != nullptr && old_partition->properties.name == properties.name &&
          old_partition->properties.schema == properties.schema))
       continue;
-    has_unchecked_changes_ = true;
     new_names_.push_back({properties.schema, properties.name});
   }
-  has_revoked_locks_ |= old_entry != nullptr &&
-                        old_entry->lock_revocation_count != entry.lock_revocation_count &&
-                        entry.kind != RelationKind::kRoleList;
 }
 
 bool CatalogStore::is_temporary_name(const CatalogKey& key) const {
@@ -736,12 +693,6 @@ Task<> CatalogStore::initialize_catalog() {
   }
 }
 
-bool CatalogStore::has_routine_changes() const {
-  return std::ranges::any_of(get_changes(), [this](const auto& change) {
-    return is_overload_key(change.first) && !is_temporary_name(change.first);
-  });
-}
-
 std::vector<CatalogKey> CatalogStore::list_changed_keys() const {
   std::vector<CatalogKey> keys;
   for (const auto& [key, descriptor] : get_changes()) {
@@ -755,9 +706,6 @@ void CatalogStore::discard_changes() {
   changes_.clear_entries();
   table_locks_.clear_new_tables();
   new_names_.clear();
-  has_revoked_locks_ = false;
-  has_unchecked_changes_ = false;
-  has_expired_leases_ = false;
   created_ids_.clear();
   unreadable_index_ids_.clear();
   locked_ids_.clear();
@@ -765,23 +713,10 @@ void CatalogStore::discard_changes() {
   temporary_oids_.clear();
 }
 
-Task<> CatalogStore::publish_changes() {
-  std::vector<CatalogKey> keys = list_changed_keys();
+// Only this loop can have cached the session's temporary objects.
+void CatalogStore::finish_changes() {
   for (const auto& [key, descriptor] : get_changes()) loop_.descriptor_cache.invalidate_key(key);
-  const bool waits_for_expiry = has_unchecked_changes_ && !has_expired_leases_;
-  const bool waits_for_poll = has_revoked_locks_;
   discard_changes();
-  if (keys.empty()) co_return;
-  EventLoop& event_loop = loop_.event_loop;
-  const TimePoint poll_end_time = event_loop.get_time() + kUncheckedEntryLifetime;
-  const bool is_acknowledged =
-      co_await broadcast_invalidation(loop_, std::move(keys), waits_for_expiry);
-  if (is_acknowledged) co_return;
-  if (!waits_for_poll) {
-    report_lost_invalidation(loop_);
-  } else if (event_loop.get_time() < poll_end_time) {
-    co_await event_loop.sleep_for(poll_end_time - event_loop.get_time());
-  }
 }
 
 }  // namespace tessera

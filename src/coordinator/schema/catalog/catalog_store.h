@@ -18,7 +18,6 @@ class AccessShareLocks;
 
 // The database that a cluster starts with. It cannot be dropped or renamed.
 inline constexpr uint32_t kInitialDatabaseOid = 16384;
-inline CatalogKey make_roles_key() { return {kRoleListDatabaseOid, "pg_catalog", "roles"}; }
 
 // The schema of one session's temporary relations.
 struct TemporarySchema {
@@ -48,12 +47,15 @@ class CatalogStore {
   using EntryLocker = absl::FunctionRef<Task<DescriptorPtr>(DescriptorPtr)>;
 
   CatalogStore(LoopContext& loop, SessionTransaction& transaction, AccessShareLocks& table_locks)
-      : loop_(loop), transaction_(transaction), table_locks_(table_locks) {}
+      : loop_(loop), transaction_(transaction), table_locks_(table_locks) {
+    transaction.set_catalog(*this);
+  }
+  CatalogStore(const CatalogStore&) = delete;
+  CatalogStore& operator=(const CatalogStore&) = delete;
 
-  // Both return null if there is no such entry. One that was cached before `min_read_time`, or
-  // before the end of the transaction's last wait for a table lock, is read again.
-  Task<DescriptorPtr> find_entry(CatalogKey key, Source source,
-                                 TimePoint min_read_time = TimePoint::min());
+  // Both return null if there is no such entry. One that was cached before the end of the
+  // transaction's last wait for a table lock is read again. kCache includes validate_cache.
+  Task<DescriptorPtr> find_entry(CatalogKey key, Source source);
   // Returns the routines that have the name of `key`, a result of make_overload_key.
   Task<std::vector<DescriptorPtr>> list_overloads(CatalogKey key, Source source);
   // Locks the entry, and returns its newest version. Also takes ACCESS SHARE on a relation.
@@ -106,14 +108,6 @@ class CatalogStore {
   TemporarySchema& get_temporary_schema() { return temporary_schema_; }
 
   [[nodiscard]] bool has_changes() const { return !get_changes().empty(); }
-  // Whether DDL of this transaction could not reach a coordinator.
-  [[nodiscard]] bool has_revoked_locks() const { return has_revoked_locks_ && has_changes(); }
-  // Whether it has changed what other sessions can have cached, and no shard checks.
-  [[nodiscard]] bool has_unchecked_changes() const {
-    return has_unchecked_changes_ && !list_changed_keys().empty();
-  }
-  // No loop has a lease from now until the commit, so publish_changes need not wait for an expiry.
-  void record_lease_expiry() { has_expired_leases_ = true; }
   [[nodiscard]] bool has_changed_entry(const RelationDescriptor& entry) const {
     return get_changes().contains(get_oid_key(entry));
   }
@@ -127,12 +121,11 @@ class CatalogStore {
   }
   // Returns false if the transaction has recorded `id` before.
   bool record_locked_relation(RelationId id) { return locked_ids_.insert(id).second; }
-  // Returns the names that relations and types have received since the last call.
-  std::vector<QualifiedName> take_new_names() { return std::exchange(new_names_, {}); }
+  // Follows a DDL statement: see has_new_name.
+  void clear_new_names() { new_names_.clear(); }
   [[nodiscard]] const CatalogChanges::Entries& get_changes() const {
     return changes_.get_entries();
   }
-  [[nodiscard]] bool has_routine_changes() const;
   // Keeps `entry`, which can be null, among the changes without writing a row. `key` is a name that
   // no row has.
   void stage_entry(const CatalogKey& key, DescriptorPtr entry) {
@@ -148,9 +141,9 @@ class CatalogStore {
     new_names_.clear();
     ++change_count_;
   }
-  // Both end the transaction's changes. Call publish_changes if it may have committed.
+  // Both end the transaction's changes. Call finish_changes if it may have committed.
   void discard_changes();
-  Task<> publish_changes();
+  void finish_changes();
   // Returns the keys of the changed entries that other sessions can have cached.
   [[nodiscard]] std::vector<CatalogKey> list_changed_keys() const;
 
@@ -162,7 +155,7 @@ class CatalogStore {
   Task<DescriptorPtr> lock_resolved_entry(absl::FunctionRef<Task<DescriptorPtr>()> resolve,
                                           EntryLocker lock);
   [[nodiscard]] AccessShareLocks& get_table_locks() const { return table_locks_; }
-  // Whether take_new_names would return the name of `entry`.
+  // Whether `entry` has received its name since clear_new_names.
   [[nodiscard]] bool has_new_name(const RelationDescriptor& entry) const {
     return std::ranges::count(new_names_, entry.get_qualified_name()) > 0;
   }
@@ -170,6 +163,9 @@ class CatalogStore {
   [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
 
  private:
+  [[nodiscard]] bool is_lookup_blocked(const CatalogKey& key, Source source);
+  // Waits for the validation of the cache, and for the pending changes of `key`.
+  Task<> prepare_lookup(const CatalogKey& key, Source source);
   // These two take the key of an OID.
   Task<DescriptorPtr> lock_object(CatalogKey key, EntryLock mode);
   Task<DescriptorPtr> lock_row(const CatalogKey& key, EntryLock mode);
@@ -199,10 +195,6 @@ class CatalogStore {
   AccessShareLocks& table_locks_;
   CatalogChanges changes_;
   std::vector<QualifiedName> new_names_;
-  // A loop that misses one of the changes would not learn of it from a shard.
-  bool has_unchecked_changes_ = false;
-  bool has_expired_leases_ = false;
-  bool has_revoked_locks_ = false;
   uint64_t change_count_ = 0;
   TemporarySchema temporary_schema_;
   std::set<RelationId> created_ids_;

@@ -28,13 +28,11 @@ bool is_same_version(const DescriptorPtr& left, const DescriptorPtr& right) {
 
 const DescriptorCache::Entry* DescriptorCache::find_entry(const CatalogKey& key) const {
   const auto entry = entries_.find(key);
-  return entry == entries_.end() || entry->second.reset_count != get_reset_count() ? nullptr
-                                                                                   : &entry->second;
+  return entry == entries_.end() ? nullptr : &entry->second;
 }
 
-void DescriptorCache::store_entry(const CatalogKey& key, Entry entry, uint64_t generation) {
-  entry.reset_count = get_reset_count();
-  const bool is_recent = generation == generation_ + entry.reset_count;
+void DescriptorCache::store_entry(const CatalogKey& key, const Entry& entry, uint64_t generation) {
+  const bool is_recent = generation == generation_;
   store_under_key(key, entry, is_recent);
   if (const DescriptorPtr& descriptor = entry.descriptor)
     store_under_key(key.is_name() ? get_oid_key(*descriptor) : get_name_key(*descriptor), entry,
@@ -43,11 +41,9 @@ void DescriptorCache::store_entry(const CatalogKey& key, Entry entry, uint64_t g
 
 void DescriptorCache::store_under_key(const CatalogKey& key, const Entry& entry, bool is_recent) {
   if (const auto cached = entries_.find(key); cached != entries_.end()) {
-    if (cached->second.reset_count == entry.reset_count &&
-        cached->second.overload_oids == entry.overload_oids &&
+    if (cached->second.overload_oids == entry.overload_oids &&
         is_same_definition(cached->second.descriptor, entry.descriptor)) {
       cached->second.read_time = std::max(cached->second.read_time, entry.read_time);
-      cached->second.expiry_time = std::max(cached->second.expiry_time, entry.expiry_time);
       return;
     }
     erase_entry(key);
@@ -94,9 +90,10 @@ uint64_t DescriptorCache::get_shared_generation() const {
   return shared_->cache.get_generation();
 }
 
-void DescriptorCache::export_entry(const CatalogKey& key, Entry entry, uint64_t shared_generation) {
+void DescriptorCache::export_entry(const CatalogKey& key, const Entry& entry,
+                                   uint64_t shared_generation) {
   const std::scoped_lock lock(shared_->mutex);
-  shared_->cache.store_entry(key, std::move(entry), shared_generation);
+  shared_->cache.store_entry(key, entry, shared_generation);
 }
 
 void DescriptorCache::import_entry(const CatalogKey& key) {
@@ -106,17 +103,7 @@ void DescriptorCache::import_entry(const CatalogKey& key) {
   Entry entry = *shared_entry;
   // Loops must not contend for a reference count.
   if (entry.descriptor) entry.descriptor = std::make_shared<RelationDescriptor>(*entry.descriptor);
-  store_entry(key, std::move(entry), get_generation());
-}
-
-void DescriptorCache::record_lost_invalidation(uint64_t id, TimePoint read_time) {
-  const std::scoped_lock lock(shared_->mutex);
-  if (read_time < get_verification_time()) return;
-  if (std::exchange(shared_->lost_invalidation_id, id) != id) {
-    shared_->cache.invalidate_all_keys();
-    ++shared_->reset_count;
-  }
-  shared_->verification_time = read_time;
+  store_entry(key, entry, get_generation());
 }
 
 }  // namespace tessera

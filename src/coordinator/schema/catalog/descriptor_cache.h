@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -56,8 +55,7 @@ inline bool is_overload_key(const CatalogKey& key) { return key.name_qualifier =
 
 struct SharedDescriptorCache;
 
-// One event loop's committed descriptors. An entry can be stale: for a table, shards detect that
-// when a plan uses it.
+// One event loop's committed descriptors. ChangeTracker keeps them valid.
 class DescriptorCache {
  public:
   struct Entry {
@@ -65,18 +63,12 @@ class DescriptorCache {
     DescriptorPtr descriptor;
     // When the catalog read started.
     TimePoint read_time{};
-    // When the first read of this version ended.
-    TimePoint load_time{};
-    // SharedDescriptorCache::reset_count when the entry was stored.
-    uint64_t reset_count = 0;
     // For a result of make_overload_key.
     std::vector<uint32_t> overload_oids{};
-    // Applies if no shard checks the entry: see definition_lease.h.
-    TimePoint expiry_time = TimePoint::min();
   };
 
   // Changes whenever an entry is removed or replaced. Never 0.
-  [[nodiscard]] uint64_t get_generation() const { return generation_ + get_reset_count(); }
+  [[nodiscard]] uint64_t get_generation() const { return generation_; }
 
   // Returns null if `key` is not cached. The result is valid until the next change.
   [[nodiscard]] const Entry* find_entry(const CatalogKey& key) const;
@@ -84,7 +76,7 @@ class DescriptorCache {
   // Records the result of a catalog read that started in `generation`. It is not kept if an
   // invalidation has happened since, because the read may have preceded that change. A descriptor
   // is stored under both of its keys.
-  void store_entry(const CatalogKey& key, Entry entry, uint64_t generation);
+  void store_entry(const CatalogKey& key, const Entry& entry, uint64_t generation);
   void invalidate_key(const CatalogKey& key);
   void invalidate_all_keys();
   // Invalidates each key of `descriptor` unless its entry has been replaced already.
@@ -94,20 +86,11 @@ class DescriptorCache {
   void set_shared_cache(SharedDescriptorCache& cache) { shared_ = &cache; }
   [[nodiscard]] uint64_t get_shared_generation() const;
   // Like store_entry, for the shared cache.
-  void export_entry(const CatalogKey& key, Entry entry, uint64_t shared_generation);
+  void export_entry(const CatalogKey& key, const Entry& entry, uint64_t shared_generation);
   // Stores a copy of the shared cache's entry, if there is one.
   void import_entry(const CatalogKey& key);
-  // Records the id of the last lost invalidation, from a read that started at `read_time`. A
-  // new id invalidates all entries of all loops of the coordinator.
-  void record_lost_invalidation(uint64_t id, TimePoint read_time);
-  // Returns the last `read_time` of that method.
-  [[nodiscard]] TimePoint get_verification_time() const;
-  // A statement has started. take_use returns whether one has on any loop since its last call.
-  void record_use();
-  bool take_use();
 
  private:
-  [[nodiscard]] uint64_t get_reset_count() const;
   void store_under_key(const CatalogKey& key, const Entry& entry, bool is_recent);
   void erase_entry(const CatalogKey& key);
 
@@ -121,26 +104,6 @@ class DescriptorCache {
 struct SharedDescriptorCache {
   std::mutex mutex;
   DescriptorCache cache;
-  uint64_t lost_invalidation_id = 0;
-  // These are read without `mutex`.
-  std::atomic<uint64_t> reset_count = 0;
-  std::atomic<TimePoint> verification_time = TimePoint::min();
-  std::atomic<bool> is_used = false;
 };
-
-inline void DescriptorCache::record_use() {
-  // An unconditional store would make the loops contend for the cache line.
-  if (!shared_->is_used) shared_->is_used = true;
-}
-
-inline bool DescriptorCache::take_use() { return shared_->is_used.exchange(false); }
-
-inline uint64_t DescriptorCache::get_reset_count() const {
-  return shared_ == nullptr ? 0 : shared_->reset_count.load();
-}
-
-inline TimePoint DescriptorCache::get_verification_time() const {
-  return shared_->verification_time;
-}
 
 }  // namespace tessera

@@ -1,68 +1,18 @@
 #include "coordinator/schema/catalog/invalidation.h"
 
-#include <spdlog/spdlog.h>
-
 #include "coordinator/coordinator_loops.h"
-#include "coordinator/schema/catalog/invalidation.pb.h"
-#include "coordinator/schema/locks/announcement_store.h"
 #include "coordinator/state/session_context.h"
-#include "pgwire/null_client.h"
 #include "runtime/task_group.h"
 
 namespace tessera {
 namespace {
 
-constexpr ShardId kCatalogShardId = 0;
-// The time in which the failure of the catalog's workers reaches the map.
-constexpr Duration kMaxOutageDetectionDelay = 5s;
-
-void update_outage_start_time(LoopContext& loop) {
-  std::optional<TimePoint>& start_time = loop.catalog_state.outage_start_time;
-  if (has_live_majority(loop.cluster_view.get_map(), kCatalogShardId)) {
-    start_time.reset();
-  } else if (!start_time) {
-    start_time = loop.event_loop.get_time();
-  }
-}
-
-Task<> send_invalidation(EventLoop& loop, CoordinatorLoop recipient,
-                         const proto::InvalidateTablesRequest& request, bool waits_for_expiry,
-                         size_t& unacknowledged_count) {
-  ++unacknowledged_count;
-  if (!recipient.is_alive && !waits_for_expiry) co_return recipient.peer->send_message(request);
-  const TimePoint expiry_time = loop.get_time() + kUncheckedEntryLifetime;
-  const auto result = co_await recipient.peer->call_method<proto::InvalidateTablesResponse>(
-      request, kUncheckedEntryLifetime);
-  if (result.status == RpcStatus::kOk) --unacknowledged_count;
-  if (result.status != RpcStatus::kOk && waits_for_expiry && loop.get_time() < expiry_time)
-    co_await loop.sleep_for(expiry_time - loop.get_time());
-}
-
-struct MapCheck {
-  bool has_ended = false;
-  bool has_all_coordinators = false;
-  WaitQueue ended;
-};
-
-// A loop registers before it reads the catalog. So one that is missing from the result of this
-// read finds the committed change.
-Task<> check_map_version(LoopContext& loop, uint64_t map_version, std::shared_ptr<MapCheck> check) {
-  NullClient client;
-  try {
-    SessionContext session(loop, {}, client);
-    AnnouncementStore store(loop.catalog_plans, session.transaction);
-    check->has_all_coordinators = co_await store.fetch_map_version() <= map_version;
-  } catch (const SqlError& error) {
-    spdlog::debug("could not read the required map version: {}", error.message);
-  }
-  check->has_ended = true;
-  check->ended.notify_all();
-}
+constexpr Duration kSessionCountTimeout = 1s;
 
 Task<> add_session_count(CoordinatorLoop recipient, const proto::CountSessionsRequest& request,
                          DatabaseSessions& sessions) {
   const auto result = co_await recipient.peer->call_method<proto::CountSessionsResponse>(
-      request, kUncheckedEntryLifetime);
+      request, kSessionCountTimeout);
   sessions.session_count += result.response.session_count();
   sessions.is_incomplete |=
       result.status != RpcStatus::kOk && !has_exited(recipient, result.status, *result.error);
@@ -79,22 +29,9 @@ Task<> call_coordinators(RpcNode& rpc_node, const ClusterView& cluster_view,
   co_await calls.wait_for_tasks();
 }
 
-bool is_extended_by_outage(const LoopContext& loop, TimePoint expiry_time) {
-  const std::optional<TimePoint>& start_time = loop.catalog_state.outage_start_time;
-  return start_time && expiry_time >= *start_time - kMaxOutageDetectionDelay;
-}
-
-bool are_routines_confirmed(const LoopContext& loop) {
-  const RoleCache& cache = loop.role_cache;
-  return loop.catalog_state.outage_start_time &&
-         cache.verified_announcement_count == cache.announcement_count &&
-         loop.event_loop.get_time() < std::max(cache.expiry_time, cache.confirmation_expiry_time);
-}
-
 void register_catalog_handlers(LoopContext& loop) {
-  loop.cluster_view.add_listener([&loop] { update_outage_start_time(loop); });
+  loop.change_tracker.register_handlers();
   RpcNode& rpc_node = loop.rpc_node;
-  DescriptorCache& cache = loop.descriptor_cache;
   rpc_node.register_handler<proto::CountSessionsRequest>(
       [&](const proto::CountSessionsRequest& request, RpcCaller caller) {
         proto::CountSessionsResponse response;
@@ -110,55 +47,28 @@ void register_catalog_handlers(LoopContext& loop) {
         }
         rpc_node.send_response(caller, response);
       });
-  rpc_node.register_handler<proto::InvalidateTablesRequest>(
-      [&](const proto::InvalidateTablesRequest& request, RpcCaller caller) {
-        apply_invalidation(request, cache);
-        rpc_node.send_response(caller, proto::InvalidateTablesResponse());
-      });
 }
 
-proto::InvalidateTablesRequest encode_invalidation(std::span<const CatalogKey> keys) {
-  proto::InvalidateTablesRequest request;
+proto::CatalogKeys encode_invalidation(std::span<const CatalogKey> keys) {
+  proto::CatalogKeys encoded_keys;
   for (const CatalogKey& key : keys) {
-    auto& encoded_key = *request.add_keys();
+    auto& encoded_key = *encoded_keys.add_keys();
     encoded_key.set_database_oid(key.database_oid);
     encoded_key.set_schema(key.schema);
     encoded_key.set_name(key.name);
     encoded_key.set_name_qualifier(key.name_qualifier);
     encoded_key.set_oid(key.oid);
   }
-  return request;
+  return encoded_keys;
 }
 
-void apply_invalidation(const proto::InvalidateTablesRequest& request, DescriptorCache& cache) {
-  for (const auto& key : request.keys())
-    cache.invalidate_key(
-        {key.database_oid(), key.schema(), key.name(), key.name_qualifier(), key.oid()});
+CatalogKey decode_catalog_key(const proto::CatalogKeys::Key& key) {
+  return {key.database_oid(), key.schema(), key.name(), key.name_qualifier(), key.oid()};
 }
 
-Task<bool> broadcast_invalidation(LoopContext& loop, std::vector<CatalogKey> keys,
-                                  bool waits_for_expiry) {
-  EventLoop& event_loop = loop.event_loop;
-  const TimePoint expiry_time = event_loop.get_time() + kUncheckedEntryLifetime;
-  const auto map_check = std::make_shared<MapCheck>();
-  event_loop.spawn_task(check_map_version(loop, loop.cluster_view.get_map().version, map_check));
-  const proto::InvalidateTablesRequest request = encode_invalidation(keys);
-  size_t unacknowledged_count = 0;
-  TaskGroup calls(event_loop);
-  for (const CoordinatorLoop& recipient :
-       list_coordinator_loops(loop.rpc_node, loop.cluster_view)) {
-    calls.start_task(
-        send_invalidation(event_loop, recipient, request, waits_for_expiry, unacknowledged_count));
-  }
-  const bool has_departing_recipient = loop.cluster_view.has_departing_coordinator();
-  co_await calls.wait_for_tasks();
-  if (!map_check->has_ended)
-    co_await map_check->ended.wait_for_notification(event_loop, expiry_time);
-  if (map_check->has_all_coordinators && !has_departing_recipient)
-    co_return unacknowledged_count == 0;
-  if (waits_for_expiry && event_loop.get_time() < expiry_time)
-    co_await event_loop.sleep_for(expiry_time - event_loop.get_time());
-  co_return false;
+void apply_invalidation(const proto::CatalogKeys& keys, DescriptorCache& cache) {
+  if (keys.has_all_keys()) cache.invalidate_all_keys();
+  for (const auto& key : keys.keys()) cache.invalidate_key(decode_catalog_key(key));
 }
 
 Task<DatabaseSessions> count_database_sessions(RpcNode& rpc_node, const ClusterView& cluster_view,

@@ -10,8 +10,6 @@
 #include "coordinator/introspection/system_catalogs/system_table.h"
 #include "coordinator/routines/session_functions.h"
 #include "coordinator/schema/access_control/session_access.h"
-#include "coordinator/schema/catalog/definition_lease.h"
-#include "coordinator/schema/catalog/invalidation.h"
 #include "sql/binder/binder.h"
 #include "sql/functions/quoting.h"
 #include "sql/parser/extension_list.h"
@@ -278,15 +276,11 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
                                                    Source source) {
   const std::span<const std::string> schemas =
       name.schema.empty() ? get_search_path() : std::span(&name.schema, 1);
-  const std::string* absent_schema = nullptr;
   for (const std::string& schema : schemas) {
     if (is_system_schema(schema)) continue;
     if (name.schema.empty() && schema == settings_.get_current_role().name) {
       CatalogKey schema_key = make_key({"", schema});
-      if (!co_await find_entry(std::move(schema_key), source)) {
-        absent_schema = &schema;
-        continue;
-      }
+      if (!co_await find_entry(std::move(schema_key), source)) continue;
     }
     CatalogKey key = make_key({schema, name.name});
     if (is_temporary_schema(schema)) {
@@ -304,27 +298,9 @@ Task<DescriptorPtr> SessionCatalog::search_schemas(const ast::TableName& name, b
       if (!co_await access_.has_schema_privilege(schema, kUsagePrivilege)) continue;
     }
     if (!entry || (entry->kind == RelationKind::kType) != is_type) continue;
-    if (absent_schema != nullptr) {
-      CatalogKey schema_key = make_key({"", *absent_schema});
-      if (co_await find_entry(std::move(schema_key), Source::kCache, get_min_absence_time(*entry)))
-        co_return co_await search_schemas(name, is_type, Source::kCatalog);
-    }
     co_return entry;
   }
   co_return nullptr;
-}
-
-// A relation that shadows a table gives it a new version (reject_stale_names), so an absence that
-// was read after the table's version holds for as long as shards accept that version.
-TimePoint SessionCatalog::get_min_absence_time(const RelationDescriptor& entry) const {
-  const TimePoint now = get_loop().event_loop.get_time();
-  if (entry.kind != RelationKind::kTable || has_changed_entry(entry)) {
-    const TimePoint expiry_time = get_loop().catalog_state.lease_expiry_time;
-    const bool has_lease = now < expiry_time && !has_announced_definition_change(get_loop());
-    return has_lease ? expiry_time - kDefinitionLeaseDuration : now;
-  }
-  const auto* cached = get_loop().descriptor_cache.find_entry(get_name_key(entry));
-  return cached != nullptr ? cached->load_time : now;
 }
 
 Task<DescriptorPtr> SessionCatalog::resolve_name(const ast::TableName& name, bool is_type,
@@ -390,7 +366,6 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
           routines.push_back(std::move(type));
       }
       for (DescriptorPtr& routine : routines) {
-        ++unchecked_lookup_count_;
         if (visited_oids.insert(routine->oid).second) descriptors.push_back(std::move(routine));
       }
       continue;
@@ -416,7 +391,6 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
         !visited_functions.emplace(name.schema, name.name).second)
       continue;
     for (DescriptorPtr& routine : co_await find_routines(name, source)) {
-      ++unchecked_lookup_count_;
       if (visited_oids.insert(routine->oid).second) descriptors.push_back(std::move(routine));
     }
   }
@@ -451,6 +425,7 @@ bool SessionCatalog::has_cached_overloads(const std::string& name) const {
 
 Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableName& name,
                                                                Source source) {
+  ++unchecked_lookup_count_;
   std::vector<DescriptorPtr> routines;
   for (const auto& [oid, routine] : recorded_routines_) {
     const bool has_schema =
@@ -471,8 +446,6 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableN
     const ast::TableName own_name{.schema = own_schema, .name = name.name};
     co_return co_await find_routines(own_name, source);
   }
-  // See are_routines_confirmed.
-  if (source == Source::kCache) co_await access_.load_roles();
   if (!name.schema.empty()) co_await access_.require_schema_privilege(name.schema, kUsagePrivilege);
   for (const std::string& schema :
        name.schema.empty() ? get_search_path() : std::span(&name.schema, 1)) {
@@ -492,8 +465,6 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableN
 }
 
 Task<DescriptorPtr> SessionCatalog::find_routine(uint32_t oid) {
-  if (get_loop().event_loop.get_time() >= get_loop().role_cache.refresh_time)
-    co_await access_.load_roles();
   if (const auto recorded = recorded_routines_.find(oid); recorded != recorded_routines_.end())
     co_return recorded->second;
   DescriptorPtr routine = co_await find_object(oid);

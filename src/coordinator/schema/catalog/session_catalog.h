@@ -90,7 +90,7 @@ class SessionCatalog : public CatalogStore {
   // them again. If one has lost its name, the locks of this call are released.
   Task<bool> lock_resolved_relations(std::span<const DescriptorPtr> relations, Stamp stamp);
   // Counts the lookups whose result no shard would find to be stale: those of entries other than
-  // tables, and those that passed over a schema. Repeat them each time that a plan is used.
+  // tables, and those that passed over a schema.
   [[nodiscard]] uint64_t get_unchecked_lookup_count() const { return unchecked_lookup_count_; }
 
   // Returns search_path with "$user" replaced and the temporary schema added. The schemas need not
@@ -134,7 +134,7 @@ class SessionCatalog : public CatalogStore {
 
   // Returns the routines called `name`, in the order of their schemas in search_path.
   Task<std::vector<DescriptorPtr>> find_routines(const ast::TableName& name, Source source);
-  // Like find_object, but a cached routine also outlasts an outage of the catalog's shard.
+  // Like find_object, for a routine.
   Task<DescriptorPtr> find_routine(uint32_t oid);
   // Unless `log` is null, those two add their results to it. Returns the previous log.
   EntryMap* set_routine_log(EntryMap* log);
@@ -183,9 +183,6 @@ class SessionCatalog : public CatalogStore {
   [[nodiscard]] bool has_cached_overloads(const std::string& name) const;
   // Returns the first type, or the first relation, that is called `name` in its schemas.
   Task<DescriptorPtr> search_schemas(const ast::TableName& name, bool is_type, Source source);
-  // Returns the time since which the "$user" schema must be known not to exist, for an unqualified
-  // name to mean `entry`.
-  [[nodiscard]] TimePoint get_min_absence_time(const RelationDescriptor& entry) const;
   Task<DescriptorPtr> resolve_name(const ast::TableName& name, bool is_type, Source source);
   // Takes ACCESS SHARE, and returns `table`.
   Task<DescriptorPtr> lock_for_reading(DescriptorPtr table);

@@ -4,7 +4,6 @@
 
 #include "coordinator/commands/ddl/rewrite_log.h"
 #include "coordinator/routines/advisory_locks.h"
-#include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 
 namespace tessera {
@@ -141,9 +140,7 @@ Task<AnnouncementResult> AccessShareLocks::announce_locks(std::vector<uint32_t> 
 
 void AccessShareLocks::release_locks(size_t kept_count) {
   for (; locks_.size() > kept_count; locks_.pop_back()) {
-    if (!locks_.back().has_token) continue;
-    const LockToken token = tokens_.back();
-    while (!tokens_.empty() && tokens_.back() == token) tokens_.pop_back();
+    if (locks_.back().has_token) tokens_.pop_back();
   }
   transaction_.get_distributed_transaction().set_lock_tokens(tokens_);
 }
@@ -261,11 +258,7 @@ void AccessShareLocks::add_lock(const RelationDescriptor& table, std::shared_ptr
   locks_.push_back({table.get_root_oid(), table.lock_revocation_count,
                     transaction_.get_statement_number(), std::move(holder), has_token});
   if (!has_token) return;
-  // Requests omit a single token, because the table's version changes with it. That is false for a
-  // relation that an abandonment has removed only from the catalog, so a possibly outdated `table`
-  // gets two.
-  tokens_.insert(tokens_.end(), can_have_missed_invalidation(loop_) ? 2 : 1,
-                 make_lock_token(table.get_root_oid(), table.lock_revocation_count));
+  tokens_.push_back(make_lock_token(table.get_root_oid(), table.lock_revocation_count));
   transaction_.get_distributed_transaction().set_lock_tokens(tokens_);
 }
 

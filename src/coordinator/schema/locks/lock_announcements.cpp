@@ -4,7 +4,6 @@
 
 #include "coordinator/commands/ddl/background_transaction.h"
 #include "coordinator/coordinator_loops.h"
-#include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/locks/lock_announcements.pb.h"
 #include "coordinator/schema/locks/target_locks.h"
@@ -98,10 +97,8 @@ Task<> expire_stored_announcement(LoopContext& loop, LockAnnouncement announceme
 void record_announcement(LoopContext& loop, const LockAnnouncement& announcement,
                          Task<> (*expire)(LoopContext&, LockAnnouncement)) {
   bool is_new = false;
-  for (const uint32_t oid : announcement.table_oids) {
+  for (const uint32_t oid : announcement.table_oids)
     is_new |= loop.lock_announcements[oid].insert(announcement.transaction_id).second;
-    if (oid == kRoleListOid || oid == kPrivilegeListOid) ++loop.role_cache.announcement_count;
-  }
   if (is_new) loop.event_loop.spawn_task(expire(loop, announcement));
 }
 
@@ -159,8 +156,6 @@ struct Broadcast {
   LockAnnouncement announcement;
   // An older map can lack a coordinator that has not read the stored announcement.
   uint64_t min_map_version = 0;
-  // For a loop that counts as alive.
-  Duration call_timeout = kAnnouncementTimeout;
   std::vector<CoordinatorLoop> acknowledged_loops{};
   bool has_committing_reader = false;
   LockModes target_modes = 0;
@@ -168,7 +163,7 @@ struct Broadcast {
   Task<> send_announcement(CoordinatorLoop recipient) {
     const auto request = encode_announcement<proto::AnnounceLockRequest>(announcement);
     const auto result = co_await recipient.peer->call_method<proto::AnnounceLockResponse>(
-        request, recipient.is_alive ? call_timeout : kDeadCoordinatorTimeout);
+        request, recipient.is_alive ? kAnnouncementTimeout : kDeadCoordinatorTimeout);
     has_committing_reader |= result.response.has_committing_reader();
     target_modes |= result.response.target_modes();
     if (result.status == RpcStatus::kOk || has_exited(recipient, result.status, *result.error)) {
@@ -249,8 +244,6 @@ Task<AnnouncementResult> announce_exclusive_lock(LoopContext& loop, SessionTrans
   const uint64_t min_map_version = co_await store.insert_announcement(announcement);
   const TimePoint deadline = loop.event_loop.get_time() + timeout;
   Broadcast broadcast{loop, announcement, min_map_version};
-  // The leases have expired after `timeout`, so a later acknowledgment has no use.
-  if (announcement.table_oids.front() == kDefinitionListOid) broadcast.call_timeout = timeout;
   if (!co_await broadcast.run_rounds(transaction, deadline)) {
     loop.event_loop.spawn_task(repeat_broadcast(std::move(broadcast)));
     co_return AnnouncementResult::kIncomplete;
@@ -272,13 +265,6 @@ Task<std::optional<LockModes>> fetch_target_modes(LoopContext& loop,
   if (!co_await broadcast.run_rounds(transaction, loop.event_loop.get_time() + timeout))
     co_return std::nullopt;
   co_return broadcast.target_modes;
-}
-
-Task<> delete_announcement_if_ended(LoopContext& loop, LockAnnouncement announcement) {
-  const TransactionStatus status =
-      co_await poll_transaction_status(loop, announcement.transaction_id);
-  if (status != TransactionStatus::kInProgress)
-    co_await delete_stored_announcement(loop, announcement);
 }
 
 void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement,

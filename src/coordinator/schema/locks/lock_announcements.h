@@ -27,9 +27,6 @@ Task<std::optional<LockModes>> fetch_target_modes(LoopContext& loop,
 void withdraw_announcement(LoopContext& loop, const LockAnnouncement& announcement,
                            std::span<const CatalogKey> changed_keys);
 
-// Deletes the stored `announcement` unless its transaction can still be running. Never throws.
-Task<> delete_announcement_if_ended(LoopContext& loop, LockAnnouncement announcement);
-
 // False if `loop` knows that no running transaction has announced a lock on the table.
 inline bool can_be_announced(const LoopContext& loop, uint32_t table_oid) {
   return !loop.has_fetched_lock_announcements || loop.lock_announcements.contains(table_oid) ||

@@ -1,5 +1,7 @@
 #include "coordinator/session/pipelines/statement_group.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -71,6 +73,13 @@ class GroupRun {
         tasks_(session.loop.event_loop) {}
 
   Task<GroupExecutions> run_members(std::span<const std::shared_ptr<Portal>> portals) {
+    CacheValidation& validation = session_.transaction.get_cache_validation();
+    const CacheValidation::Mark mark = validation.create_mark();
+    const bool is_confirmed = validation.try_confirm_mark(mark);
+    session_.statement->has_deferred_validation = true;
+    const absl::Cleanup end_deferral = [this] {
+      session_.statement->has_deferred_validation = false;
+    };
     session_.transaction.begin_statement();
     for (const std::shared_ptr<Portal>& portal : portals) {
       if (!co_await add_member(*portal)) break;
@@ -85,10 +94,12 @@ class GroupRun {
     co_await tasks_.wait_for_tasks();
     members_.resize(accepted_count_);
     // No lock protects the absence of a matching row.
-    const bool is_valid = std::ranges::none_of(members_, [&](const auto& member) {
+    bool is_valid = std::ranges::none_of(members_, [&](const auto& member) {
       return member->has_failed() ||
              (kind_ != GroupKind::kRead && member->get_affected_row_count() == 0);
     });
+    if (is_valid && savepoint_id && !is_confirmed)
+      is_valid = co_await validation.confirm_mark(mark);
     if (is_valid || !savepoint_id) {
       co_return GroupExecutions(std::move_iterator(members_.begin()),
                                 std::move_iterator(members_.end()));
