@@ -17,6 +17,7 @@ import pytest
 
 from harness.concurrency import wait_until
 from harness.local_cluster import ClusterFactory, LocalCluster
+from harness.placements import read_replica_roles
 from harness.programs import TESSERA_BINARY, run_tessera
 
 ROW_COUNT = 2000
@@ -229,8 +230,19 @@ def test_placement_is_rebuilt_after_etcd_is_lost(create_cluster: ClusterFactory)
 
 
 def test_progress_bar_on_a_terminal(cluster: LocalCluster) -> None:
+    # An idle transaction that is too large to migrate keeps the drain from ending before it has
+    # drawn a bar.
+    writer = cluster.open_connection()
+    writer.execute("CREATE TABLE events (id int, payload text)")
+    writer.execute("SELECT create_distributed_table('events', 'id')")
+    [shard_id] = query_row(writer, "SELECT get_shard_id_for_distribution_column('events', 1)")
+    primary, _ = read_replica_roles(writer, shard_id)
+    move_count = count_replicas(writer)[primary]
+    writer.execute("BEGIN")
+    writer.execute("INSERT INTO events SELECT 1, repeat('x', 100) FROM generate_series(1, 50000)")
+
     reader, terminal = pty.openpty()
-    command = [str(TESSERA_BINARY), "admin", "drain", "worker-1", f"--data-dir={cluster.directory}"]
+    command = [str(TESSERA_BINARY), "admin", "drain", primary, f"--data-dir={cluster.directory}"]
     output = b""
     with subprocess.Popen(command, stderr=terminal, stdout=terminal) as process:
         os.close(terminal)
@@ -238,6 +250,9 @@ def test_progress_bar_on_a_terminal(cluster: LocalCluster) -> None:
         with suppress(OSError):
             while chunk := os.read(reader, 4096):
                 output += chunk
+                if b" moves" in output:
+                    writer.close()
     os.close(reader)
     assert process.returncode == 0
-    assert b"\r[" in output and b"of 24 moves" in output and b"Moved 24 shards" in output
+    assert b"\r[" in output and f"of {move_count} moves".encode() in output
+    assert f"Moved {move_count} shards".encode() in output
