@@ -10,7 +10,7 @@ namespace {
 // The coordinator decodes this many rows without yielding.
 constexpr int64_t kMaxPointRowCount = 128;
 
-bool selects_one_key(const ScanNode& scan) {
+bool restricts_whole_key(const ScanNode& scan) {
   const auto has_one_value = [&](uint32_t column_index) {
     const auto restriction =
         std::ranges::find(scan.restrictions, column_index, &ColumnRestriction::column_index);
@@ -38,7 +38,7 @@ const PlanNode* find_point_scan(const StatementPlan& plan) {
     has_few_rows |= !plan.takes_locks && bounds_row_count(*node);
   const auto* scan = std::get_if<ScanNode>(&node->operation);
   return scan != nullptr && !scan->shard_lookup && is_single_shard_scan(*scan) &&
-                 (has_few_rows || selects_one_key(*scan))
+                 (has_few_rows || restricts_whole_key(*scan))
              ? node
              : nullptr;
 }

@@ -4,6 +4,7 @@
 
 #include "sql/plan/interval_evaluation.h"
 #include "sql/plan/reference_changes.h"
+#include "sql/plan/subquery_comparison.h"
 
 namespace tessera {
 namespace {
@@ -43,11 +44,62 @@ std::optional<EscrowUpdate::Change> analyze_assignment(const Assignment& assignm
   return change;
 }
 
+std::vector<EscrowUpdate::Guard> list_guards(const Expression& filter,
+                                             const std::vector<bool>& is_escrow_column) {
+  std::vector<EscrowUpdate::Guard> guards;
+  visit_expression(filter, [&](const Expression& node) {
+    if (node.kind == ExpressionKind::kColumn && uses_marked_column(node, is_escrow_column) &&
+        std::ranges::count(guards, node.index, &EscrowUpdate::Guard::column_index) == 0) {
+      guards.push_back({node.index});
+    }
+  });
+  visit_expression(filter, [&](const Expression& node) {
+    if (node.kind != ExpressionKind::kCall || !node.function->comparison) return;
+    for (EscrowUpdate::Guard& guard : guards) {
+      for (const size_t side : {0, 1}) {
+        const ExpressionPtr& other = node.children[1 - side];
+        if (is_column(*node.children[side], guard.column_index) &&
+            !uses_marked_column(*other, is_escrow_column)) {
+          guard.thresholds.push_back(other);
+        }
+      }
+    }
+  });
+  return guards;
+}
+
+// A guard is evaluated for the newest row, which has only the table's columns, and without the lock
+// operator's rules for the subqueries and joins of a changed row.
+bool can_evaluate_on_newest_row(const UpdateNode& update, const ScanNode& scan) {
+  bool reads_row_identity = false;
+  const auto find_row_identity = [&](const ExpressionPtr& expression) {
+    visit_expression(*expression, [&](const Expression& node) {
+      reads_row_identity |=
+          node.kind == ExpressionKind::kColumn && node.index >= scan.relation->columns.size();
+    });
+  };
+  find_row_identity(scan.filter);
+  std::ranges::for_each(update.returning, find_row_identity);
+  return !reads_row_identity && !scan.recheck_guard &&
+         !has_subquery_operand_column(*scan.filter, [](uint32_t /*index*/) { return true; });
+}
+
 }  // namespace
 
-std::optional<EscrowUpdate> analyze_increment(const UpdateNode& update,
-                                              const RelationDescriptor& relation,
+bool selects_one_key(const ScanNode& scan) {
+  const auto has_one_value = [&](uint32_t column_index) {
+    return std::ranges::any_of(scan.restrictions, [&](const ColumnRestriction& restriction) {
+      return restriction.column_index == column_index && restriction.equal_values.size() == 1;
+    });
+  };
+  return !scan.reads_input_keys && !scan.index && !scan.shard_lookup &&
+         is_single_shard_scan(scan) && !scan.relation->primary_key.empty() &&
+         std::ranges::all_of(scan.relation->primary_key, has_one_value);
+}
+
+std::optional<EscrowUpdate> analyze_increment(const UpdateNode& update, const ScanNode& scan,
                                               const std::vector<bool>& is_candidate_column) {
+  const RelationDescriptor& relation = *scan.relation;
   // Index entries are computed from a row's exact values.
   if (!update.indexes.empty()) return std::nullopt;
   // So is the result of a row security check.
@@ -81,6 +133,12 @@ std::optional<EscrowUpdate> analyze_increment(const UpdateNode& update,
     if (!can_evaluate_intervals(*check, result.is_escrow_column)) return std::nullopt;
     result.affected_checks.push_back(check);
   }
+  if (!scan.filter || !reads_escrow_column(scan.filter)) return result;
+  if (!selects_one_key(scan) || !can_evaluate_intervals(*scan.filter, result.is_escrow_column) ||
+      !can_evaluate_on_newest_row(update, scan)) {
+    return std::nullopt;
+  }
+  result.guards = list_guards(*scan.filter, result.is_escrow_column);
   return result;
 }
 
@@ -94,11 +152,8 @@ std::shared_ptr<const EscrowUpdate> analyze_escrow_update(const UpdateNode& upda
   for (size_t index = 0; index < is_declared.size(); ++index) {
     is_declared[index] = relation.columns[index].is_escrow;
   }
-  auto result = analyze_increment(update, relation, is_declared);
-  if (!result || (scan.filter && uses_marked_column(*scan.filter, result->is_escrow_column))) {
-    return nullptr;
-  }
-  return std::make_shared<const EscrowUpdate>(std::move(*result));
+  auto result = analyze_increment(update, scan, is_declared);
+  return result ? std::make_shared<const EscrowUpdate>(std::move(*result)) : nullptr;
 }
 
 }  // namespace tessera

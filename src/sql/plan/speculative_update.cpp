@@ -8,17 +8,6 @@
 namespace tessera {
 namespace {
 
-bool selects_one_key(const ScanNode& scan) {
-  const auto has_one_value = [&](uint32_t column_index) {
-    return std::ranges::any_of(scan.restrictions, [&](const ColumnRestriction& restriction) {
-      return restriction.column_index == column_index && restriction.equal_values.size() == 1;
-    });
-  };
-  return !scan.reads_input_keys && !scan.index && !scan.shard_lookup &&
-         is_single_shard_scan(scan) && !scan.relation->primary_key.empty() &&
-         std::ranges::all_of(scan.relation->primary_key, has_one_value);
-}
-
 // Random values are volatile, but reveal no order of execution.
 bool depends_on_execution_time(const ScalarFunction& function) {
   return function.volatility == Volatility::kVolatile
@@ -93,7 +82,7 @@ std::shared_ptr<const SpeculativeUpdate> analyze_speculative_update(const Update
   std::vector<bool> is_changed(scan.relation->columns.size());
   for (const Assignment& assignment : update.assignments)
     is_changed[assignment.column_index] = true;
-  auto increment = analyze_increment(update, *scan.relation, is_changed);
+  auto increment = analyze_increment(update, scan, is_changed);
   if (!increment || !can_evaluate_intervals(*scan.filter, is_changed)) return nullptr;
 
   SpeculativeUpdate result{.increment = std::move(*increment)};
@@ -105,9 +94,6 @@ std::shared_ptr<const SpeculativeUpdate> analyze_speculative_update(const Update
         reads_row_identity = true;
       } else if (!is_changed[node.index]) {
         result.read_columns |= get_column_bit(node.index);
-      } else if (expression == scan.filter &&
-                 std::ranges::count(result.guard_columns, node.index) == 0) {
-        result.guard_columns.push_back(node.index);
       }
     });
   };

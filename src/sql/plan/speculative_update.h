@@ -22,9 +22,6 @@ struct SpeculativeUpdate {
   ColumnMask changed_columns = 0;
   // The unchanged columns that the filter, the operands, RETURNING or an affected CHECK use.
   ColumnMask read_columns = 0;
-  // The changed columns that the filter uses. If there are any, can_evaluate_intervals holds for
-  // it.
-  std::vector<uint32_t> guard_columns{};
 };
 
 // Returns null unless `update` of the rows of `scan` has that form.

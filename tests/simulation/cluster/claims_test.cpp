@@ -225,14 +225,40 @@ TEST_F(Claims, AllWaitingIncrementsFollowEachExclusiveHolder) {
   EXPECT_EQ(poll_reply(late_sale.reply), kWaits);
 }
 
-class ClaimsInDoubt : public Claims {
+TEST_F(Claims, AllWaitingIncrementsFollowAnEarlyRelease) {
+  constexpr char kUpdate[] = "UPDATE stock SET price = 8 WHERE id = 1";
+  create_stock(1000);
+  const Transaction holder = begin_with(kUpdate, "");
+  std::vector<Transaction> sales;
+  for (int index = 0; index < 10; ++index) {
+    begin_with(kUpdate, kWaits);
+    sales.push_back(begin_with(make_sale(1), kWaits));
+  }
+  end_with(holder, "COMMIT");
+  for (const Transaction& sale : sales) ASSERT_EQ(poll_reply(sale.reply), "8");
+}
+
+TEST_F(Claims, LastItemsSellConcurrently) {
+  create_stock(40);
+  std::vector<Transaction> sales;
+  for (int index = 0; index < 40; ++index) sales.push_back(begin_with(make_sale(1), "7"));
+  const Transaction late_sale = begin_with(make_sale(1), kWaits);
+  for (const Transaction& sale : sales) end_with(sale, "COMMIT");
+  EXPECT_EQ(poll_reply(late_sale.reply), "");
+  EXPECT_EQ(read_available(), "0");
+}
+
+class ClaimsInDoubt : public Claims, public testing::WithParamInterface<bool> {
  protected:
   ClaimsInDoubt() : Claims({.worker_count = 4, .replica_count = 1}) {}
 };
 
 // The log does not have the guard, which the second sale would falsify.
-TEST_F(ClaimsInDoubt, IncrementWaitsForARestoredClaim) {
+TEST_P(ClaimsInDoubt, IncrementWaitsForARestoredClaim) {
   create_stock(10);
+  ASSERT_EQ(cluster_.run_with_retries(
+                fmt::format("ALTER TABLE stock ALTER available SET (escrow = {})", GetParam())),
+            "");
   const Transaction guarded = begin_with(make_deposit(find_account(2)), "");
   end_with(guarded, "UPDATE stock SET available = available - 1 WHERE id = 1 AND available >= 10");
   find_account(2).primary->pause_process();
@@ -247,12 +273,15 @@ TEST_F(ClaimsInDoubt, IncrementWaitsForARestoredClaim) {
   EXPECT_EQ(cluster_.wait_for_reply(reply), "7");
 }
 
+INSTANTIATE_TEST_SUITE_P(Escrow, ClaimsInDoubt, testing::Bool());
+
 // Checkouts and transfers on two listings and sellers, with sell-outs, restocks, price changes,
 // slow lock holders and new columns. Each runs as a procedure or interactively.
 class MixWorkload final : public FaultedWorkload {
  public:
-  explicit MixWorkload(SimulatedCluster& cluster)
+  MixWorkload(SimulatedCluster& cluster, bool has_escrow_columns)
       : FaultedWorkload(cluster, {SqlState::kRaiseException}),
+        has_escrow_columns_(has_escrow_columns),
         forces_spills_(cluster.shape.spill.shard_memory_size < SpillOptions().shard_memory_size) {}
 
   Task<> create_table(SqlClient& client) const override {
@@ -278,6 +307,10 @@ class MixWorkload final : public FaultedWorkload {
           UPDATE sellers SET balance = balance - 1 WHERE id = source_id;
           UPDATE sellers SET balance = balance + 1 WHERE id = 1 - source_id;
         END $$)");
+    if (!has_escrow_columns_) co_return;
+    co_await client.execute_with_retries(
+        "ALTER TABLE listings ALTER available SET (escrow), ALTER sold SET (escrow);"
+        "ALTER TABLE sellers ALTER balance SET (escrow)");
   }
 
   Task<std::vector<std::string>> check_final_state(SqlClient& client) override {
@@ -285,7 +318,10 @@ class MixWorkload final : public FaultedWorkload {
         "SELECT least(min(available), 0), sum(sold) - (SELECT count(*) FROM orders),"
         "  (SELECT sum(balance) FROM sellers) - (SELECT sum(amount) FROM orders) FROM listings");
     if (rows != TextRows{{"0", "0", "0"}}) violations_.emplace_back("the audit is not exact");
-    if (const int count = exclusive_increments_.get_count(); count != 0 && !forces_spills_)
+    // A transaction that must spill takes exclusive locks. No other reason may follow from that.
+    const int count = exclusive_increments_.get_count() -
+                      (forces_spills_ ? exclusive_increments_.get_memory_count() : 0);
+    if (count != 0)
       violations_.push_back(fmt::format("{} increments took the exclusive lock", count));
     co_return violations_;
   }
@@ -335,7 +371,7 @@ class MixWorkload final : public FaultedWorkload {
     co_await client.execute_query("COMMIT");
   }
 
-  // A transaction that must spill takes exclusive locks.
+  bool has_escrow_columns_;
   bool forces_spills_;
   ExclusiveIncrementCount exclusive_increments_;
   int last_number_ = 0;
@@ -344,9 +380,17 @@ class MixWorkload final : public FaultedWorkload {
 TEST(ClaimFaults, MixMakesNoExclusiveIncrement) {
   expect_no_violations(
       [](SimulatedCluster& cluster, std::mt19937_64& /*random*/) {
-        return std::make_unique<MixWorkload>(cluster);
+        return std::make_unique<MixWorkload>(cluster, /*has_escrow_columns=*/false);
       },
       /*default_seed_count=*/10, "acknowledged checkout", {"sold out", "restored and committed"});
+}
+
+TEST(ClaimFaults, MixOnEscrowColumnsMakesNoExclusiveIncrement) {
+  expect_no_violations(
+      [](SimulatedCluster& cluster, std::mt19937_64& /*random*/) {
+        return std::make_unique<MixWorkload>(cluster, /*has_escrow_columns=*/true);
+      },
+      /*default_seed_count=*/6, "acknowledged checkout", {"sold out"});
 }
 
 }  // namespace

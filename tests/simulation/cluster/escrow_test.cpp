@@ -60,6 +60,8 @@ TEST_F(Escrow, OnlyIncrementsShareTheLock) {
       {"UPDATE stock SET amount = amount + 1::bigint WHERE label = 'a'", false},
       {"UPDATE stock SET amount = amount + (SELECT 1)", false},
       {"SELECT amount FROM stock", false},
+      {"UPDATE stock SET amount = amount - 1 WHERE id = 1 AND amount > other", false},
+      {"UPDATE stock SET amount = amount - 1 WHERE id = 1 AND amount % 2 = 0", true},
       {"UPDATE stock SET amount = amount + 1 RETURNING other", true},
       {"UPDATE stock SET amount = amount + 1 WHERE other = 0", true},
       {"UPDATE stock SET amount = amount + other", true},
@@ -126,6 +128,71 @@ TEST_F(Escrow, ConstraintsUseEveryOutcomeOfThePendingIncrements) {
       EXPECT_EQ(poll_reply(reply), commits ? expected_replies.front() : expected_replies.back());
     }
   }
+}
+
+TEST_F(Escrow, GuardIsTrueInEveryCommitOrder) {
+  // Each guard is true for 10, and stays true after `harmless_amount` but not after one more.
+  const std::vector<std::tuple<const char*, const char*, int>> types_guards_and_amounts = {
+      {"int", "amount >= 4", -6},
+      {"int", "4 < amount", -5},
+      {"bigint", "amount <= 15", 5},
+      {"int", "amount BETWEEN 0 AND 12", 2},
+      {"numeric", "amount >= 3.5", -6},
+      {"int", "amount - other >= 3", -7},
+      {"int", "amount > 4 OR amount < 1 / (id - 1)", -5}};
+  for (const auto& [type, guard, harmless_amount] : types_guards_and_amounts) {
+    SCOPED_TRACE(guard);
+    create_stock(type, "10");
+    SqlClient& holder = begin_with(
+        fmt::format("UPDATE stock SET amount = amount + 0 WHERE id = 1 AND ({})", guard));
+    EXPECT_EQ(run_query(make_increment(std::to_string(harmless_amount))), "");
+    EXPECT_EQ(run_query(make_increment(harmless_amount < 0 ? "-1" : "1")), kWaits);
+    const Reply reply = last_reply_;
+    run_query(holder, "COMMIT");
+    EXPECT_EQ(poll_reply(reply), "");
+  }
+}
+
+TEST_F(Escrow, GuardedSalesShareTheLockUntilTheLastItem) {
+  constexpr char kSale[] =
+      "UPDATE stock SET amount = amount - 1 WHERE id = 1 AND amount >= 1 RETURNING label";
+  create_stock("int", "20");
+  std::vector<SqlClient*> sellers;
+  for (int index = 0; index < 20; ++index) {
+    sellers.push_back(&begin_with("SAVEPOINT sale"));
+    ASSERT_EQ(run_query(*sellers.back(), kSale), "a");
+  }
+  std::vector<Reply> replies;
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(run_query(kSale), kWaits);
+    replies.push_back(last_reply_);
+  }
+  EXPECT_EQ(run_query(*sellers[0], "ROLLBACK TO sale"), "");
+  EXPECT_EQ(poll_reply(replies[0]), "a");
+  for (SqlClient* seller : sellers) EXPECT_EQ(run_query(*seller, "COMMIT"), "");
+  EXPECT_EQ(poll_reply(replies[1]), "");
+  EXPECT_EQ(read_amount(), "0");
+}
+
+TEST_F(Escrow, RollbackToSavepointEndsAGuard) {
+  create_stock("int", "10");
+  SqlClient& holder = begin_with(
+      make_increment("1") +
+      "SAVEPOINT guard; UPDATE stock SET other = other + 1 WHERE id = 1 AND amount > 10");
+  EXPECT_EQ(run_query(make_increment("-5")), kWaits);
+  const Reply reply = last_reply_;
+  EXPECT_EQ(run_query(holder, "ROLLBACK TO guard"), "");
+  EXPECT_EQ(poll_reply(reply), "");
+}
+
+TEST_F(Escrow, RepeatableReadEvaluatesAGuardUnderTheExclusiveLock) {
+  create_stock("int", "10");
+  SqlClient& client = open_session();
+  EXPECT_EQ(run_query(client, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT amount FROM stock"),
+            "10");
+  EXPECT_EQ(run_query(make_increment("-9")), "");
+  EXPECT_EQ(run_query(client, "UPDATE stock SET amount = amount - 1 WHERE id = 1 AND amount > 0"),
+            "error 40001");
 }
 
 TEST_F(Escrow, AmbiguousIncrementProceedsWhileOthersAreStillPending) {

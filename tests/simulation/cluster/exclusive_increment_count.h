@@ -8,8 +8,15 @@ namespace tessera {
 class ExclusiveIncrementCount {
  public:
   [[nodiscard]] int get_count() const { return sum_counters() - initial_count_; }
+  // Those of them whose transactions had to spill.
+  [[nodiscard]] int get_memory_count() const {
+    return read_memory_counter() - initial_memory_count_;
+  }
 
  private:
+  static int read_memory_counter() {
+    return static_cast<int>(get_exclusive_increment_counter(ExclusiveReason::kMemory).Value());
+  }
   static int sum_counters() {
     double sum = 0;
     for (int reason = 0; reason <= static_cast<int>(ExclusiveReason::kChangedRow); ++reason)
@@ -18,6 +25,7 @@ class ExclusiveIncrementCount {
   }
 
   int initial_count_ = sum_counters();
+  int initial_memory_count_ = read_memory_counter();
 };
 
 }  // namespace tessera

@@ -245,6 +245,49 @@ TEST_F(Migration, KeepsEscrowIncrementsAndTheirBounds) {
   EXPECT_EQ(run_query(client, "SELECT count FROM stock"), "1");
 }
 
+class ClaimMigration : public Migration, public testing::WithParamInterface<const char*> {};
+
+// The second sale would make the guard of the first one false.
+TEST_P(ClaimMigration, KeepsTheLimitsOfAGuard) {
+  ASSERT_EQ(run_query(client, fmt::format("CREATE TABLE stock (id int PRIMARY KEY, count int);"
+                                          "INSERT INTO stock VALUES (1, 10); ALTER TABLE stock {}",
+                                          GetParam())),
+            "");
+  ASSERT_EQ(
+      run_query(client, "BEGIN; UPDATE stock SET count = count - 1 WHERE id = 1 AND count >= 8"),
+      "");
+  fail_back();
+  constexpr char kSale[] = "UPDATE stock SET count = count - 2 WHERE id = 1";
+  EXPECT_EQ(run_query(other_client, kSale), "");
+  const Reply sale = start_query(other_client, kSale);
+  simulator.run_for(1s);
+  EXPECT_EQ(*sale, std::nullopt);
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(wait_for_reply(sale), "");
+  EXPECT_EQ(run_query(client, "SELECT count FROM stock"), "5");
+}
+
+INSTANTIATE_TEST_SUITE_P(Options, ClaimMigration,
+                         testing::Values("SET (speculative_increments)",
+                                         "ALTER count SET (escrow)"));
+
+TEST_F(Migration, KeepsASpeculationWindowAndItsRevalidation) {
+  ASSERT_EQ(run_query(client,
+                      "CREATE TABLE stock (id int PRIMARY KEY, count int) WITH "
+                      "(speculative_increments); INSERT INTO stock VALUES (1, 10)"),
+            "");
+  ASSERT_EQ(run_query(client,
+                      "BEGIN; UPDATE stock SET count = count - 1 WHERE id = 1;"
+                      "UPDATE accounts SET note = 'a' WHERE id = 1"),
+            "");
+  fail_back();
+  EXPECT_EQ(run_query(other_client, "SELECT id FROM accounts WHERE id = 1 FOR UPDATE NOWAIT"),
+            "error 40001");
+  EXPECT_EQ(run_query(client, "SELECT count FROM stock"), "9");
+  EXPECT_EQ(run_query(client, "COMMIT"), "");
+  EXPECT_EQ(run_query(client, "SELECT count FROM stock"), "9");
+}
+
 class SpillMigration : public testing::Test, public FailbackCluster {
  protected:
   SpillMigration() : FailbackCluster(/*shard_count=*/1, /*seed=*/1, kSpillingOptions) {}

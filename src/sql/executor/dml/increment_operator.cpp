@@ -8,6 +8,7 @@
 #include "sql/executor/key_ranges.h"
 #include "sql/executor/long_calls.h"
 #include "sql/executor/operator.h"
+#include "sql/plan/speculative_update.h"
 #include "sql/plan/subquery_comparison.h"
 
 namespace tessera {
@@ -24,13 +25,14 @@ class IncrementOperator final : public Operator {
         relation_(*scan.relation),
         input_(std::move(input)),
         context_(context) {
-    if (speculation_ == nullptr) context.access->ignore_pending_increments();
+    if (!has_claim()) context.access->ignore_pending_increments();
   }
 
   Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
     // The scan waits for the prepared increments, so an increment that certainly applies omits it.
     // Every other result starts from the snapshot, as in PostgreSQL.
-    if (!std::exchange(has_started_, true) && speculation_ != nullptr) {
+    if (!std::exchange(has_started_, true) && has_claim() &&
+        context_.access->get_shards().size() == 1) {
       const KeyRangeSelection selection(scan_, context_);
       const std::span<const KeyRange> ranges = selection.get_ranges();
       const auto decide = [this](auto&... arguments) { return decide_on_loop({}, arguments...); };
@@ -48,8 +50,7 @@ class IncrementOperator final : public Operator {
     size_t kept_count = 0;
     for (size_t index = 0; index < batch.get_row_count(); ++index) {
       const std::span<Value> row = batch.get_row(index);
-      if (speculation_ != nullptr && !context_.access->scans_outdated_versions())
-        check_scanned_row(row);
+      if (has_claim() && !context_.access->scans_outdated_versions()) check_scanned_row(row);
       const auto decide = [&](auto&... arguments) { return decide_on_loop(row, arguments...); };
       evaluator_.begin_row();
       newest_row_.clear();
@@ -68,6 +69,11 @@ class IncrementOperator final : public Operator {
   }
 
  private:
+  // Whether the result depends on the changed columns, or could without speculation.
+  [[nodiscard]] bool has_claim() const {
+    return speculation_ != nullptr || !increment_.guards.empty();
+  }
+
   [[nodiscard]] IncrementedRow describe_row(ShardId shard_id, std::string_view key,
                                             bool is_scanned) const {
     return {.shard_id = shard_id,
@@ -97,20 +103,25 @@ class IncrementOperator final : public Operator {
     IncrementAction action = IncrementAction::kLockExclusively;
     if (outcomes.current.size() != relation_.columns.size()) return action;
     try_compute_on_loop(context_, [&] {
-      action = speculation_ != nullptr ? decide_speculation(outcomes, increment, claim)
-                                       : decide_escrow_increment(scanned_row, outcomes, increment);
+      action = has_claim() ? decide_claim(outcomes, increment, claim)
+                           : decide_escrow_increment(scanned_row, outcomes, increment);
     });
     return action;
   }
 
-  IncrementAction decide_speculation(EscrowOutcomes& outcomes, Increment& increment,
-                                     SpeculationClaim& claim) {
-    auto new_claim = compute_claim(*speculation_, *scan_.filter, outcomes, context_);
-    if (!new_claim) {
-      return evaluate_condition(scan_.filter, outcomes.current, context_) ? IncrementAction::kWait
-                                                                          : IncrementAction::kSkip;
+  IncrementAction decide_claim(EscrowOutcomes& outcomes, Increment& increment,
+                               SpeculationClaim& claim) {
+    // The guard would be true for another row than the one that the transaction reads.
+    if (outcomes.is_snapshot_retained) return IncrementAction::kLockExclusively;
+    if (!compute_claim_margins(increment_, *scan_.filter, outcomes, context_, claim)) {
+      const bool is_false = are_rows_equal(outcomes.lowest, outcomes.highest) &&
+                            !evaluate_condition(scan_.filter, outcomes.current, context_);
+      return is_false ? IncrementAction::kSkip : IncrementAction::kWait;
     }
-    claim = std::move(*new_claim);
+    if (speculation_ != nullptr) {
+      claim.changed_columns = speculation_->changed_columns;
+      claim.read_columns = speculation_->read_columns;
+    }
     newest_row_ = outcomes.current;
     evaluator_.begin_row();
     return evaluator_.decide_increment(newest_row_, outcomes, increment);
@@ -161,9 +172,9 @@ class IncrementOperator final : public Operator {
   ExecutionContext& context_;
   // Null for escrow columns.
   const SpeculativeUpdate* speculation_ = node_.speculation.get();
-  IncrementEvaluator evaluator_{node_,
-                                speculation_ != nullptr ? speculation_->increment : *node_.escrow,
-                                relation_, context_};
+  const EscrowUpdate& increment_ =
+      speculation_ != nullptr ? speculation_->increment : *node_.escrow;
+  IncrementEvaluator evaluator_{node_, increment_, relation_, context_};
   // If not empty, it replaces the scanned row. It lacks the increment, which RETURNING does not
   // use.
   Row newest_row_;

@@ -1,7 +1,5 @@
 #include "transaction/participant/access/increment_writer.h"
 
-#include <algorithm>
-
 #include "common/check.h"
 #include "common/exclusive_increments.h"
 #include "transaction/participant/access/row_history.h"
@@ -43,14 +41,6 @@ Task<bool> has_row_ended(RequestContext& context, const RequestTarget& target, H
   co_return (co_await read_row_history(context, target, query)).end_timestamp != 0;
 }
 
-// The log has no claims, so those of a transaction that a new primary has restored are unknown.
-bool has_restored_claim(const Lock& lock) {
-  return std::ranges::any_of(lock.get_holders(), [](const Lock::Holder& holder) {
-    return (holder.modes & get_mode_bit(kEscrowLock)) != 0 &&
-           holder.transaction->commit.is_restored();
-  });
-}
-
 // An attempt without a scan is repeated after the scan, and only that one counts.
 IncrementAction choose_exclusive_lock(const IncrementedRow& request, ExclusiveReason reason) {
   if (request.is_scanned) count_exclusive_increment(reason);
@@ -69,6 +59,11 @@ Task<IncrementAction> IncrementWriter::increment_row(const IncrementedRow& reque
   ShardTransaction& transaction = *target.transaction;
   LockTable& locks = target.primary->get_locks();
   const RowIdView row_id(request.relation_id, request.key);
+  // Another part of a statement that has a snapshot must agree with this one on the row.
+  if (!request.is_scanned && !request.is_speculative &&
+      (context_.get_snapshot() != 0 || context_.is_repeatable_read())) {
+    co_return IncrementAction::kWait;
+  }
   if (is_memory_exhausted(context_.environment, transaction)) {
     if (const auto action = co_await increment_without_memory(target, request, decide_increment)) {
       co_return *action == IncrementAction::kApply
@@ -204,8 +199,9 @@ Task<IncrementAction> IncrementWriter::increment_locked_row(const RequestTarget&
            decide_row(target, row, request, decide_increment).action != IncrementAction::kWait;
   };
   for (bool has_overtaken = false;;) {
-    // A speculative increment names a key, and acts like a statement that has started just now.
-    const bool has_ended = !request.is_speculative && can_have_history(target, query) &&
+    // The other increments name a key, and act like a statement that has started just now.
+    const bool has_ended = !request.is_speculative && request.is_scanned &&
+                           can_have_history(target, query) &&
                            co_await has_row_ended(context_, target, query);
     co_await load_escrow_row(target, row, request);
     const bool has_drained = entry.is_writer(transaction);
@@ -247,12 +243,11 @@ IncrementWriter::Decision IncrementWriter::decide_row(const RequestTarget& targe
   const EscrowRow* escrow = row->second.escrow.get();
   if (escrow == nullptr) return {request.is_speculative ? kSkip : kLockExclusively};
   if (escrow->is_incremented_since(id, context_.request.command_id())) return {kLockExclusively};
-  if (request.is_speculative && has_restored_claim(row->second.lock)) return {kWait};
   const bool has_other_increment = escrow->has_other_increment(id);
   // Locks are not released in the order of the commit timestamps, so no snapshot need have the
   // committed row while other increments are pending. A failure on it proves nothing.
   const bool defers_failure =
-      request.is_speculative && (has_other_increment || !request.is_scanned);
+      !request.is_scanned || (request.is_speculative && has_other_increment);
   EscrowOutcomes outcomes{.is_snapshot_retained = context_.is_repeatable_read()};
   outcomes.current = escrow->compute_outcomes(id, outcomes.lowest, outcomes.highest);
   Decision decision;
@@ -308,11 +303,12 @@ void IncrementWriter::buffer_increment(const RequestTarget& target, RowTable::it
   TESSERA_CHECK(entry.escrow->add_pending_increment(transaction.id, command_id, decision.increment),
                 "the admitted increment of transaction {} overflows", transaction.id);
   entry.escrow->set_missing_values(request.missing_values);
-  if (request.is_speculative) {
+  if (request.is_speculative || !decision.claim.lower_margin.empty()) {
     if (!entry.claims) entry.claims = std::make_unique<ClaimSet>();
-    entry.claims->add_claim(transaction.id, command_id, decision.claim, *entry.escrow);
-    has_speculated_ = true;
+    entry.claims->add_claim(transaction.id, command_id, decision.claim, request.is_speculative,
+                            *entry.escrow);
   }
+  has_speculated_ |= request.is_speculative;
   if (transaction.undo_log) transaction.undo_log->changed_rows.push_back(&entry);
   transaction.writes.record_increment();
   validator_.record_increment(target, request.relation_id, request.key);

@@ -106,7 +106,8 @@ Task<> end_internal_holder(RequestContext& context, const RequestTarget& target,
 // `lock` and the result can be null.
 ShardTransactionPointer find_conflicting_holder(
     const Lock* lock, AnyLockMode mode, absl::FunctionRef<bool(const ShardTransaction&)> is_match) {
-  if (lock == nullptr) return nullptr;
+  if (lock == nullptr || !lock->get_holders().has_any_mode(get_conflicting_modes(mode)))
+    return nullptr;
   for (const Lock::Holder& holder : lock->get_holders()) {
     if ((holder.modes & get_conflicting_modes(mode)) != 0 && is_match(*holder.transaction))
       return holder.transaction->shared_from_this();

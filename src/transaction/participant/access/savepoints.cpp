@@ -56,6 +56,7 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
       row.successors.pop_back();
     if (row.escrow) {
       row.escrow->undo_increments(transaction.id, command_id);
+      if (row.claims) row.claims->remove_claims(transaction.id, command_id);
       row.lock.wake_draining_waiters();
     }
     if (row.escrow && reports_reads) weakened_locks.insert(&row.lock);

@@ -1,5 +1,7 @@
 #include "transaction/participant/commit/increment_merger.h"
 
+#include <algorithm>
+
 #include "common/check.h"
 #include "types/row_codec.h"
 
@@ -36,7 +38,9 @@ void IncrementMerger::abort_increment(const proto::RowWrite& write, TransactionI
 void IncrementMerger::merge_backlog(Backlogs::iterator entry, TransactionId id) {
   const auto& [relation_id, key] = entry->first;
   auto& [merged_row, prepared, committed] = entry->second;
-  std::erase_if(prepared, [id](const auto& other) { return other.first == id; });
+  // Outcomes arrive roughly in log order, so the search is short.
+  const auto own = std::ranges::find_if(prepared, [id](const auto& it) { return it.first == id; });
+  if (own != prepared.end()) prepared.erase(own);
   const Timestamp limit = prepared.empty() ? kMaxTimestamp : prepared.front().second;
   std::string version;
   auto next = committed.begin();

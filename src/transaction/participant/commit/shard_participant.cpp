@@ -51,6 +51,7 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                      row);
     } else if (entry.escrow) {
       entry.escrow->encode_increment(transaction.id, row);
+      row.set_has_guard(entry.claims && entry.claims->has_guard(transaction.id));
     }
     row.set_lock_modes(entry.lock.get_modes(transaction));
     byte_count += row.key().size() + row.value().size() + row.increment().size() +
@@ -78,6 +79,8 @@ void restore_increment(const IncrementMerger& merger, const proto::RowWrite& wri
   }
   TESSERA_CHECK(row.escrow->add_pending_increment(transaction.id, 0, decode_row(write.increment())),
                 "transaction {} has two increments of one row", transaction.id);
+  if (!row.claims) row.claims = std::make_unique<ClaimSet>();
+  row.claims->add_unknown_claim(transaction.id, write.has_guard());
   transaction.writes.record_increment();
 }
 

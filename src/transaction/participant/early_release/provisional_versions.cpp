@@ -6,7 +6,7 @@ namespace {
 void make_write_provisional(RowEntry& row, ShardTransaction& writer) {
   row.provisional_versions.push_back({&writer, std::move(row.writes.back().value).value_or("")});
   row.writes.clear();
-  row.lock.downgrade_lock(writer, get_mode_bit(kKeyShareLock));
+  row.lock.release_to_increments(writer, get_mode_bit(kKeyShareLock));
   row.lock.get_locker_state(writer) = {};
 }
 

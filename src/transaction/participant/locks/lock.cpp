@@ -16,13 +16,15 @@ bool Lock::is_same_owner(const ShardTransaction& left, const ShardTransaction& r
 
 // Foreign key checks ignore the queue, so their transactions could otherwise overtake without end.
 bool Lock::is_upgrade(const ShardTransaction& transaction, AnyLockMode mode) const {
-  const bool ignores_key_share =
-      !is_relation_ && !is_advisory_ &&
-      ((queued_modes_ | get_mode_bit(mode)) & get_conflicting_modes(kKeyShareLock)) == 0;
-  return std::ranges::any_of(holders_, [&](const Holder& holder) {
-    return is_same_owner(transaction, *holder.transaction) &&
-           !(ignores_key_share && holder.modes == get_mode_bit(kKeyShareLock));
-  });
+  const bool ignores_key_share = !is_relation_ && ((queued_modes_ | get_mode_bit(mode)) &
+                                                   get_conflicting_modes(kKeyShareLock)) == 0;
+  if (is_advisory_) {
+    return std::ranges::any_of(holders_, [&](const Holder& holder) {
+      return is_same_owner(transaction, *holder.transaction);
+    });
+  }
+  const LockModes modes = get_modes(transaction);
+  return modes != 0 && !(ignores_key_share && modes == get_mode_bit(kKeyShareLock));
 }
 
 namespace {
@@ -42,13 +44,13 @@ bool conflicts_with_holder(AnyLockMode mode, const Lock::Holder& holder) {
 bool Lock::is_hot() const { return wait_count_ == kHotLockWaitCount; }
 
 LockModes Lock::get_modes(const ShardTransaction& transaction) const {
-  const auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
-  return holder == holders_.end() ? 0 : holder->modes;
+  const Holder* holder = holders_.find_holder(transaction);
+  return holder == nullptr ? 0 : holder->modes;
 }
 
 RowLockerState& Lock::get_locker_state(const ShardTransaction& transaction) {
-  auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
-  TESSERA_CHECK(holder != holders_.end(), "get_locker_state got a transaction that is no holder");
+  Holder* holder = holders_.find_holder(transaction);
+  TESSERA_CHECK(holder != nullptr, "get_locker_state got a transaction that is no holder");
   return holder->locker_state;
 }
 
@@ -60,6 +62,7 @@ void Lock::record_other_locker(const ShardTransaction& locker) {
 }
 
 ShardTransaction* Lock::find_holder(LockModes modes) const {
+  if (!holders_.has_any_mode(modes)) return nullptr;
   for (const Holder& holder : holders_) {
     if ((holder.modes & modes) != 0) return holder.transaction;
   }
@@ -67,6 +70,7 @@ ShardTransaction* Lock::find_holder(LockModes modes) const {
 }
 
 bool Lock::has_conflicting_holder(const ShardTransaction& transaction, AnyLockMode mode) const {
+  if (!holders_.has_any_mode(get_conflicting_modes(mode))) return false;
   return std::ranges::any_of(holders_, [&](const Holder& holder) {
     return conflicts_with_holder(mode, holder) && !is_same_owner(transaction, *holder.transaction);
   });
@@ -82,10 +86,15 @@ const LockWaiter* Lock::find_conflicting_waiter(AnyLockMode mode) const {
 }
 
 void Lock::grant_lock(ShardTransaction& transaction, AnyLockMode mode) {
-  auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
-  if (holder == holders_.end()) holder = &holders_.emplace_back(Holder{&transaction, 0});
-  holder->modes |= get_mode_bit(mode);
-  holder->is_suspended = false;
+  Holder* holder = holders_.find_holder(transaction);
+  if (holder == nullptr) return holders_.add_holder(transaction, get_mode_bit(mode));
+  holders_.set_modes(*holder, holder->modes | get_mode_bit(mode));
+  set_suspended(*holder, false);
+}
+
+void Lock::set_suspended(Holder& holder, bool is_suspended) {
+  if (std::exchange(holder.is_suspended, is_suspended)) --suspended_count_;
+  if (is_suspended) ++suspended_count_;
 }
 
 // A queued UPDATE can turn out to change a key. It then waits for the KEY SHARE holders, and would
@@ -154,19 +163,18 @@ void Lock::remove_waiter(LockWaiter& waiter) {
 }
 
 // `has_other_locker` only matters under kUpdateLock, so it suffices to set it at the release.
-void Lock::remove_holder(const ShardTransaction& transaction) {
-  const auto* holder = std::ranges::find(holders_, &transaction, &Holder::transaction);
-  if (holder->locker_state.has_explicit_lock()) record_other_locker(transaction);
-  holders_.erase(holder);
+void Lock::reduce_modes(const ShardTransaction& transaction, LockModes modes) {
+  Holder& holder = *holders_.find_holder(transaction);
+  if (holder.locker_state.has_explicit_lock()) record_other_locker(transaction);
+  if (modes != 0) return holders_.set_modes(holder, modes);
+  set_suspended(holder, false);
+  holders_.remove_holder(holder);
 }
 
-void Lock::release_lock(const ShardTransaction& transaction) {
-  remove_holder(transaction);
-  grant_waiters();
-}
+void Lock::release_lock(const ShardTransaction& transaction) { downgrade_lock(transaction, 0); }
 
-void Lock::release_to_increments(const ShardTransaction& transaction) {
-  remove_holder(transaction);
+void Lock::release_to_increments(const ShardTransaction& transaction, LockModes kept_modes) {
+  reduce_modes(transaction, kept_modes);
   const bool has_queued_increments =
       !is_advisory_ && is_hot() && (queued_modes_ & get_mode_bit(kEscrowLock)) != 0;
   if (has_queued_increments && has_waiters() && !waiters_.front().is_upgrade &&
@@ -181,14 +189,12 @@ void Lock::release_to_increments(const ShardTransaction& transaction) {
 }
 
 void Lock::downgrade_lock(const ShardTransaction& transaction, LockModes modes) {
-  Holder& holder = *std::ranges::find(holders_, &transaction, &Holder::transaction);
-  if (holder.locker_state.has_explicit_lock()) record_other_locker(transaction);
-  holder.modes = modes;
+  reduce_modes(transaction, modes);
   grant_waiters();
 }
 
 void Lock::suspend_holder(const ShardTransaction& transaction) {
-  std::ranges::find(holders_, &transaction, &Holder::transaction)->is_suspended = true;
+  set_suspended(*holders_.find_holder(transaction), true);
   grant_waiters();
 }
 
@@ -208,8 +214,8 @@ void Lock::wake_draining_waiters() {
 }
 
 void Lock::grant_if_decided(LockWaiter& waiter) {
-  if (has_conflicting_holder(waiter.transaction, kEscrowLock) ||
-      std::ranges::any_of(holders_, &Holder::is_suspended) || !(*waiter.is_decided)()) {
+  if (has_conflicting_holder(waiter.transaction, kEscrowLock) || has_suspended_holder() ||
+      !(*waiter.is_decided)()) {
     return;
   }
   waiter.mode = kEscrowLock;
@@ -219,8 +225,7 @@ void Lock::grant_if_decided(LockWaiter& waiter) {
 
 bool Lock::can_overtake(const LockWaiter& waiter) const {
   // The request of a suspended escrow holder protects what its increment has reserved.
-  if (!has_conflicting_holder(waiter.transaction, waiter.mode))
-    return std::ranges::none_of(holders_, &Holder::is_suspended);
+  if (!has_conflicting_holder(waiter.transaction, waiter.mode)) return !has_suspended_holder();
   if (waiter.mode == LockMode::kAccessShare) return false;
   // A tentative ACCESS EXCLUSIVE holder already has the catalog entry, so only writers overtake it.
   const LockModes overtakable_modes = waiter.mode <= LockMode::kRowExclusive
@@ -257,7 +262,7 @@ void Lock::grant_waiters() {
   // Upgrades precede all other requests, unless a later request has turned them into upgrades.
   const bool can_have_late_upgrades = (queued_modes_ & get_conflicting_modes(kKeyShareLock)) != 0 &&
                                       !is_relation_ && !is_advisory_ &&
-                                      find_holder(get_mode_bit(kKeyShareLock)) != nullptr;
+                                      holders_.has_any_mode(get_mode_bit(kKeyShareLock));
   for (auto next = waiters_.begin(); next != waiters_.end();) {
     LockWaiter& waiter = *next++;
     if (((get_mode_bit(waiter.mode) & blocked_modes) != 0 &&
@@ -278,7 +283,9 @@ void Lock::grant_waiters() {
 
 TransactionList Lock::find_blockers(const LockWaiter& waiter, size_t max_count) const {
   TransactionList blockers;
+  const bool can_have_conflict = holders_.has_any_mode(get_conflicting_modes(waiter.mode));
   for (const Holder& holder : holders_) {
+    if (!can_have_conflict) break;
     if (conflicts_with_holder(waiter.mode, holder) &&
         !is_same_owner(waiter.transaction, *holder.transaction)) {
       blockers.push_back(holder.transaction);

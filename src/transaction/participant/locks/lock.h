@@ -12,7 +12,7 @@
 #include "common/ids.h"
 #include "common/lock_mode.h"
 #include "runtime/wait_queue.h"
-#include "transaction/participant/locks/row_locker_state.h"
+#include "transaction/participant/locks/holder_set.h"
 
 namespace tessera {
 
@@ -73,14 +73,7 @@ struct LockWaiter : boost::intrusive::list_base_hook<WaitQueue::AutoUnlink> {
 // An undecided increment has already been granted the lock once, and returns to the queue's head.
 class Lock {
  public:
-  struct Holder {
-    ShardTransaction* transaction;
-    LockModes modes;
-    // See suspend_holder.
-    bool is_suspended = false;
-    RowLockerState locker_state{};
-  };
-  using Holders = absl::InlinedVector<Holder, 1>;
+  using Holder = LockHolder;
 
   // Grants the lock if it need not wait. With `ignores_queue`, only holders count.
   bool try_acquire(ShardTransaction& transaction, AnyLockMode mode, bool ignores_queue = false);
@@ -89,7 +82,7 @@ class Lock {
   bool restore_holder(ShardTransaction& transaction, LockModes modes);
   // For a migrated transaction, which can conflict with a holder that has overtaken it.
   void add_holder(ShardTransaction& transaction, LockModes modes) {
-    holders_.push_back({&transaction, modes});
+    holders_.add_holder(transaction, modes);
   }
   // Holders of one lock group do not conflict in an advisory lock.
   void mark_advisory() { is_advisory_ = true; }
@@ -98,10 +91,10 @@ class Lock {
   void enqueue_waiter(LockWaiter& waiter);
   void remove_waiter(LockWaiter& waiter);
   void release_lock(const ShardTransaction& transaction);
-  // The same for a transaction that has ended with a row's exclusive lock. On a hot row, all queued
-  // increments go next, so that a burst of exclusive requests does not split them into small
-  // groups.
-  void release_to_increments(const ShardTransaction& transaction);
+  // The same for a transaction that has finished with a row's exclusive lock, and keeps only
+  // `kept_modes`. On a hot row, all queued increments go next, so that a burst of exclusive
+  // requests does not split them into small groups.
+  void release_to_increments(const ShardTransaction& transaction, LockModes kept_modes = 0);
   // Returns a holder to the modes that it had before an upgrade.
   void downgrade_lock(const ShardTransaction& transaction, LockModes modes);
   // Makes a holder's escrow lock conflict with nothing until its queued upgrade is granted, so that
@@ -135,7 +128,7 @@ class Lock {
   void wake_draining_waiters();
   // Grants kEscrowLock instead of the waiter's mode, if `is_decided` and the holders allow that.
   void grant_if_decided(LockWaiter& waiter);
-  [[nodiscard]] const Holders& get_holders() const { return holders_; }
+  [[nodiscard]] const HolderSet& get_holders() const { return holders_; }
   // Returns the first holder that has one of `modes`, or null.
   [[nodiscard]] ShardTransaction* find_holder(LockModes modes) const;
   // Returns transactions that `waiter` cannot proceed without. If there is a deadlock, following
@@ -155,13 +148,17 @@ class Lock {
                                             AnyLockMode mode) const;
   [[nodiscard]] const LockWaiter* find_conflicting_waiter(AnyLockMode mode) const;
   Waiters::iterator find_queue_position(const LockWaiter& waiter);
-  void remove_holder(const ShardTransaction& transaction);
+  // Removes the holder if `modes` is 0.
+  void reduce_modes(const ShardTransaction& transaction, LockModes modes);
+  [[nodiscard]] bool has_suspended_holder() const { return suspended_count_ != 0; }
+  void set_suspended(Holder& holder, bool is_suspended);
   void grant_lock(ShardTransaction& transaction, AnyLockMode mode);
   void grant_waiter(LockWaiter& waiter);
   void grant_waiters();
 
-  Holders holders_;
+  HolderSet holders_;
   Waiters waiters_;
+  uint32_t suspended_count_ = 0;
   // A superset of the modes in `waiters_`, which ends searches of a long queue early.
   LockModes queued_modes_ = 0;
   // The requests that have been queued since the lock was last free, up to a threshold.

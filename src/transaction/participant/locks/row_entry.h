@@ -110,7 +110,7 @@ struct RowEntry {
   // Null until the row is incremented, and after any other write ends. A write in `writes` includes
   // its transaction's earlier increments, and replaces them.
   std::unique_ptr<EscrowRow> escrow;
-  // Null until one of those increments is speculative.
+  // Null until one of those increments has a claim.
   std::unique_ptr<ClaimSet> claims;
   // Oldest first. They precede `writes`.
   std::vector<ProvisionalVersion> provisional_versions;

@@ -66,8 +66,10 @@ LockIndexes encode_locks(const ShardTransaction& transaction, SavedTransaction& 
     saved_row.set_lock_modes(entry.lock.get_modes(transaction));
     encode_locker_state(entry.lock.get_locker_state(transaction),
                         *saved_row.mutable_locker_state());
-    if (has_increment(entry, transaction))
+    if (has_increment(entry, transaction)) {
       entry.escrow->save_increments(transaction.id, *saved_row.mutable_escrow());
+      if (entry.claims) entry.claims->save_claim(transaction.id, *saved_row.mutable_escrow());
+    }
     if (const auto& spill = transaction.spill; spill && spill->resident_rows.contains(&entry))
       *saved_row.mutable_spill_grants()->mutable_grants() = spill->resident_rows.at(&entry);
     if (!entry.is_writer(transaction)) continue;
@@ -75,6 +77,10 @@ LockIndexes encode_locks(const ShardTransaction& transaction, SavedTransaction& 
     for (const RowEntry::Write& write : entry.writes) encode_write(write, *saved_row.add_writes());
     for (const RowEntry::Successor& successor : entry.successors)
       encode_successor(successor, *saved_row.add_successors());
+  }
+  for (const Lock* lock : transaction.requests.speculative_locks) {
+    if (const auto index = indexes.find(lock); index != indexes.end())
+      saved.mutable_rows(static_cast<int>(index->second))->set_is_speculative_lock(true);
   }
   for (const LockSet::RelationLock& held : transaction.locks.relations) {
     indexes.emplace(held.lock, indexes.size());
@@ -100,6 +106,11 @@ std::vector<Lock*> restore_locks(const SavedTransaction& saved, ShardTransaction
         entry.escrow = std::make_unique<EscrowRow>(decode_row(saved_row.escrow().committed_row()));
       entry.escrow->restore_increments(transaction.id, saved_row.escrow());
     }
+    if (saved_row.escrow().has_claim()) {
+      if (!entry.claims) entry.claims = std::make_unique<ClaimSet>();
+      entry.claims->restore_claim(transaction.id, saved_row.escrow().claim());
+    }
+    if (saved_row.is_speculative_lock()) transaction.requests.add_speculative_lock(entry.lock);
     if (saved_row.has_spill_grants())
       transaction.spill->resident_rows[&entry] = saved_row.spill_grants().grants();
     if (!entry.is_writer(transaction)) continue;
@@ -210,8 +221,8 @@ bool is_encodable(const ShardTransaction& transaction) {
   // The hashes are valid only in this process.
   return transaction.commit.is_active() &&
          (!transaction.spill || transaction.spill->shared_row_hashes.empty()) &&
-         !transaction.requests.has_speculative_locks && transaction.dependencies.is_empty() &&
-         !transaction.reads.is_validated && transaction.reads.ranges.empty() &&
+         transaction.dependencies.is_empty() && !transaction.reads.is_validated &&
+         transaction.reads.ranges.empty() &&
          std::ranges::all_of(transaction.locks.rows, is_plain_row);
 }
 
@@ -220,6 +231,7 @@ bool try_encode_transaction(const ShardTransaction& transaction, SavedTransactio
   saved.set_accepted_request_count(transaction.requests.accepted_count);
   saved.set_lock_group_id(transaction.locks.group_id);
   saved.set_has_explicit_lock(transaction.locks.has_explicit_lock);
+  saved.set_has_speculative_locks(transaction.requests.has_speculative_locks);
   saved.set_is_internal(transaction.locks.is_internal);
   encode_write_set(transaction.writes, saved);
   if (transaction.spill) encode_spill(*transaction.spill, *saved.mutable_spill());
@@ -241,6 +253,7 @@ void restore_transaction(const SavedTransaction& saved, ConnectionId connection_
   transaction.requests.accepted_count = saved.accepted_request_count();
   transaction.locks.group_id = saved.lock_group_id();
   transaction.locks.has_explicit_lock = saved.has_explicit_lock();
+  transaction.requests.has_speculative_locks = saved.has_speculative_locks();
   transaction.locks.is_internal = saved.is_internal();
   restore_write_set(saved, transaction.writes);
   if (saved.has_spill()) transaction.spill = decode_spill(saved.spill());

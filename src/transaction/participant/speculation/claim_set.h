@@ -1,14 +1,16 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
-#include <vector>
 
 #include "sql/plan/shard_access.h"
 #include "transaction/participant/locks/escrow_row.h"
 
 namespace tessera {
 
-// The claims of one row's speculative increments.
+// The claims of one row's speculative increments, or of its guarded increments of escrow columns.
 //
 // Invariant: no pending increment changes a column that another transaction's claim has read, and
 // the EscrowRow's bounds are within the limits of every claim, apart from later increments of the
@@ -16,34 +18,56 @@ namespace tessera {
 class ClaimSet {
  public:
   // Returns whether the increment of `claim`, which would lead to `bounds`, keeps the invariant.
+  // The result true takes amortized constant time.
   [[nodiscard]] bool admits_claim(TransactionId id, const SpeculationClaim& claim,
-                                  const RowBounds& bounds) const;
+                                  const RowBounds& bounds);
   // `escrow` already has that increment.
   void add_claim(TransactionId id, uint32_t command_id, const SpeculationClaim& claim,
-                 const EscrowRow& escrow);
-  void remove_claims(TransactionId id);
-  // Returns the command of the earliest claim of `id`, if it has one.
-  [[nodiscard]] std::optional<uint32_t> find_first_command(TransactionId id) const;
+                 bool is_speculative, const EscrowRow& escrow);
+  // For a prepared increment of the log, which does not have claims. It admits no speculative
+  // increment, and with `has_guard` no increment of escrow columns either.
+  void add_unknown_claim(TransactionId id, bool has_guard);
+  // Removes the claims of `id` if the first one is from `command_id` or later. Otherwise the later
+  // ones stay, which can only make other increments wait.
+  void remove_claims(TransactionId id, uint32_t command_id = 0);
+  // Returns the command of the earliest claim of `id`, if it has a speculative one.
+  [[nodiscard]] std::optional<uint32_t> find_speculative_command(TransactionId id) const;
+  // Whether `id` has a claim on escrow columns.
+  [[nodiscard]] bool has_guard(TransactionId id) const;
+
+  // For a migration. save_claim does nothing unless `id` has a claim.
+  void save_claim(TransactionId id, proto::MigratedTransaction::Escrow& saved) const;
+  void restore_claim(TransactionId id, const proto::MigratedTransaction::Claim& saved);
 
  private:
   struct ColumnLimits {
-    size_t column_index = 0;
+    uint32_t column_index = 0;
     Value lowest;
     Value highest;
   };
-  struct Entry {
-    void merge_entry(const Entry& later);
+  // What one or several claims demand of other increments.
+  struct Conditions {
+    [[nodiscard]] bool admits_claim(const SpeculationClaim& claim, const RowBounds& bounds) const;
+    void merge_conditions(const Conditions& other);
 
-    TransactionId transaction_id = 0;
-    // That of the transaction's first claim.
-    uint32_t command_id = 0;
     ColumnMask changed_columns = 0;
     ColumnMask read_columns = 0;
-    std::vector<ColumnLimits> limits{};
+    absl::InlinedVector<ColumnLimits, 1> limits{};
+    bool admits_nothing = false;
+  };
+  struct Entry {
+    // That of the transaction's first claim.
+    uint32_t command_id = 0;
+    bool is_speculative = false;
+    Conditions conditions{};
   };
 
-  // One for each transaction, oldest first.
-  std::vector<Entry> entries_;
+  void add_entry(TransactionId id, Entry entry);
+
+  // No result depends on the order of the iteration.
+  absl::flat_hash_map<TransactionId, Entry> entries_;
+  // The conditions of all entries, and possibly of removed ones.
+  Conditions summary_;
 };
 
 }  // namespace tessera

@@ -41,7 +41,7 @@ bool has_speculative_increment(RequestContext& context, ShardId shard_id, RowIdV
   const RowTable& rows = target.primary->get_locks().get_rows();
   const auto row = rows.find(row_id);
   return row != rows.end() && row->second.claims &&
-         row->second.claims->find_first_command(target.transaction->id);
+         row->second.claims->find_speculative_command(target.transaction->id);
 }
 
 Task<LockedRow> skip_incremented_row(const RequestContext& context) {
@@ -58,7 +58,8 @@ Task<> withdraw_increments(RequestContext& context, Locker& locker) {
     absl::btree_map<uint32_t, RowTable::iterator> rows_by_command;
     for (const auto row : target.transaction->locks.rows) {
       if (!row->second.claims) continue;
-      if (const auto command_id = row->second.claims->find_first_command(target.transaction->id)) {
+      if (const auto command_id =
+              row->second.claims->find_speculative_command(target.transaction->id)) {
         rows_by_command.emplace(*command_id, row);
       }
     }
