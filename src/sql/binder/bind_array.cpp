@@ -86,7 +86,6 @@ ExpressionPtr build_array_comparison(ExpressionBuilder& builder, const ast::Expr
   if (array_type != TypeId::kUnknown && !is_array_type(array_type)) {
     throw SqlError(SqlState::kWrongObjectType, "op ANY/ALL (array) requires array on right side");
   }
-  builder.adapt_lsn_to_array(operands[0], operands[1]);
   const ResolvedFunction function =
       resolve_operator(comparison.text, operands[0]->type.id,
                        array_type == TypeId::kUnknown ? array_type : get_element_type(array_type));

@@ -212,7 +212,6 @@ ExpressionPtr ExpressionBinder::bind_distinct_test(const ast::Expression& expres
   ExpressionList tests;
   for (size_t index = 0; index < left.fields.size(); ++index) {
     ExpressionList pair = {left.fields[index], right.fields[index]};
-    builder_.adapt_lsns(pair);
     builder_.coerce_comparison_operands(
         pair, resolve_equality(pair[0]->type, pair[1]->type).argument_types);
     tests.push_back(make_expression(ExpressionKind::kIsDistinct, TypeId::kBool, std::move(pair)));
@@ -312,7 +311,6 @@ ExpressionPtr ExpressionBinder::try_build_in_list(const ExpressionPtr& value,
   if (elements.size() < 2) return nullptr;
   ExpressionList operands = {value};
   operands.insert(operands.end(), elements.begin(), elements.end());
-  builder_.adapt_lsns(operands);
   std::vector<DataType> types;
   for (const ExpressionPtr& operand : operands) types.push_back(operand->type);
   const std::optional<DataType> common_type = find_common_type(types);

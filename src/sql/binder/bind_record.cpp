@@ -27,21 +27,17 @@ const std::string* find_row_name(const Scope& scope, const ast::Expression& node
 std::vector<std::string> ExpressionBinder::list_operand_fields(const ast::Expression& node,
                                                                const Expression& record) {
   std::vector<std::string> names = list_field_names(state_, node, record.type.id);
-  // (alias).* has the column aliases. A new view stores it as a list of columns, because in stored
-  // text it has the declared names of a table or view.
+  // (alias).* has the column aliases, and is stored like a `*` if they rename a column.
   ViewRecorder* recorder = state_.view_recorder;
-  const bool is_stored =
-      !state_.expanding_views.empty() || (recorder != nullptr && !recorder->expands_aliased_rows);
   const std::string* expanded_name =
       is_field_expansion(node) ? find_row_name(scope_, node.arguments[0]) : nullptr;
   bool has_aliases = false;
   if (expanded_name != nullptr) {
     const Scope::WholeRow row = scope_.resolve_whole_row(*expanded_name);
     const auto columns = std::span(row.columns).first(std::min(names.size(), row.columns.size()));
-    has_aliases = !row.is_scalar && !std::ranges::equal(columns, names, {}, &Scope::Column::name) &&
-                  (!is_stored || (!columns.empty() && columns.front().relation_oid == 0));
+    has_aliases = !row.is_scalar && !std::ranges::equal(columns, names, {}, &Scope::Column::name);
     if (has_aliases) std::ranges::transform(columns, names.begin(), &Scope::Column::name);
-    if (has_aliases && !is_stored && recorder != nullptr) {
+    if (has_aliases && recorder != nullptr && state_.expanding_views.empty()) {
       recorder->star_texts[&node] = format_name(*expanded_name) + ".*";
       recorder->record_star(scope_, node, row.columns);
     }
@@ -132,15 +128,10 @@ ExpressionPtr ExpressionBinder::bind_whole_row(std::string_view relation_name) {
     recorder->row_columns->push_back(
         {column.is_used, std::string(names[index]), record->type.id, column.relation_oid});
   }
-  if (recorder != nullptr && state_.expanding_views.empty() && row.renaming_position != 0)
-    recorder->renaming_positions.insert(row.renaming_position);
+  if (row.aliased_call_position != 0)
+    state_.aliased_row_calls.emplace(state_.expanding_views.size(), row.aliased_call_position);
   if (BodyRecorder* body = find_body_recorder(state_))
     body->has_aliased_fields |= row.has_numbered_rows;
-  if (row.function_row_type && (state_.view_recorder != nullptr || state_.query_owner != nullptr ||
-                                state_.find_text_owner() != nullptr)) {
-    auto& aliases = state_.function_row_aliases.insert({record->type.id, {}})->second;
-    for (const Scope::Column& column : row.columns) aliases.emplace_back(column.name);
-  }
   if (replaces_row_type(record->type.id) && !row.columns.empty()) {
     const uint32_t oid = row.columns[0].relation_oid;
     uint32_t& recorded_oid =

@@ -50,10 +50,7 @@ BoundStatement finish_statement(StatementState& state, BoundStatement statement)
 
 BoundStatement bind_command(StatementState& state, const ast::Statement& statement,
                             const Scope* outer_scope) {
-  if (statement.owner) {
-    state.query_owner = statement.owner.get();
-    state.builder.exchange_lsn_tolerance(true);
-  }
+  if (statement.owner) state.query_owner = statement.owner.get();
   const auto& node = statement.node;
   if (const auto* select = std::get_if<ast::SelectStatement>(&node)) {
     return make_query_statement(bind_select(state, *select, outer_scope));

@@ -45,13 +45,6 @@ inline std::span<const std::string> get_default_search_path() {
   return kSchemas;
 }
 
-// The definition of a view or an unquoted body that an earlier release has stored or printed.
-// It keeps the meaning that it had there.
-struct DumpedDefinition {
-  // Up to release 0.5, a field of an anonymous record had the base type of its domain.
-  bool lacks_field_domains = false;
-};
-
 // Everything that the meaning of a statement depends on.
 struct BindingContext {
   // Those of ast::Statement::referenced_tables that exist, in any order. Null elements are
@@ -76,7 +69,6 @@ struct BindingContext {
   StatisticsSource* statistics = nullptr;
   // The statement restores a dump: see RoutedInsertNode::is_restore.
   bool is_restore = false;
-  std::optional<DumpedDefinition> dumped_definition{};
   // Those of the running trigger. They hide tables, and are read like `virtual_tables`.
   std::span<const std::shared_ptr<const RelationDescriptor>> transition_tables{};
   // The indexes whose entries are newer than the transaction's snapshot. Only writes use them.

@@ -82,8 +82,6 @@ std::vector<ResultColumn> bind_routine_body(const BindingContext& context,
   definition.body_oids.clear();
   ViewRecorder recorder;
   recorder.row_columns.emplace();
-  recorder.expands_aliased_rows = true;
-  recorder.is_new_text = !context.dumped_definition;
   std::vector<std::string> texts;
   std::vector<ResultColumn> columns;
   for (const ast::Statement& statement : statements) {

@@ -248,7 +248,6 @@ ExpressionPtr ExpressionBinder::bind_unified_list(const ast::Expression& express
 
 ExpressionPtr ExpressionBinder::bind_nullif(const ast::Expression& expression) {
   ExpressionList operands = bind_expressions(expression.arguments);
-  builder_.adapt_lsns(operands);
   const ResolvedFunction equality =
       resolve_operator("=", operands[0]->type.id, operands[1]->type.id);
   // PostgreSQL has operators for the mixed date and timestamp types, so the first one is kept.

@@ -40,18 +40,6 @@ std::string_view find_date_conversion(TypeId source, TypeId target) {
   return {};
 }
 
-bool is_string_other_than_lsn(const ExpressionPtr& operand) {
-  if (operand->type.id != TypeId::kUnknown)
-    return get_type_info(operand->type.id).category == TypeCategory::kString;
-  if (operand->kind != ExpressionKind::kConstant || operand->value.is_null()) return false;
-  try {
-    parse_lsn(operand->value.get_string());
-    return false;
-  } catch (const SqlError&) {
-    return true;
-  }
-}
-
 }  // namespace
 
 ExpressionBuilder::ExpressionBuilder(const BindingContext& context,
@@ -216,36 +204,8 @@ ExpressionPtr ExpressionBuilder::resolve_unknown(ExpressionPtr operand) {
   return operand->type.id == TypeId::kUnknown ? coerce(std::move(operand), TypeId::kText) : operand;
 }
 
-void ExpressionBuilder::adapt_lsns(std::span<ExpressionPtr> operands) {
-  const auto is_lsn = [](const ExpressionPtr& operand) {
-    return operand->type.id == TypeId::kPgLsn;
-  };
-  if (!tolerates_lsns_ || std::ranges::none_of(operands, is_lsn) ||
-      std::ranges::none_of(operands, is_string_other_than_lsn))
-    return;
-  for (ExpressionPtr& operand : operands) {
-    if (!is_lsn(operand)) continue;
-    add_text_lsn(operand);
-    operand = coerce(operand, TypeId::kText);
-  }
-}
-
-void ExpressionBuilder::adapt_lsn_to_array(ExpressionPtr& operand, const ExpressionPtr& array) {
-  if (!tolerates_lsns_ || operand->type.id != TypeId::kPgLsn ||
-      array->type.id != TypeId::kUnknown || array->kind != ExpressionKind::kConstant ||
-      array->value.is_null())
-    return;
-  try {
-    parse_text_value(array->value.get_string(), get_array_type(TypeId::kPgLsn), {});
-  } catch (const SqlError&) {
-    add_text_lsn(operand);
-    operand = coerce(operand, TypeId::kText);
-  }
-}
-
 DataType ExpressionBuilder::unify_types(std::span<ExpressionPtr> operands,
                                         std::string_view construct) {
-  adapt_lsns(operands);
   std::vector<DataType> types;
   types.reserve(operands.size());
   for (const ExpressionPtr& operand : operands) types.push_back(operand->type);
@@ -321,13 +281,6 @@ ExpressionPtr ExpressionBuilder::build_row_constructor(const ExpressionList& val
   return row_constructors_.emplace(build_record(values), values).first->first;
 }
 
-DataType ExpressionBuilder::get_field_type(TypeId record_type, const RecordField& field) const {
-  const bool lacks_domain = context_.dumped_definition &&
-                            context_.dumped_definition->lacks_field_domains &&
-                            !is_composite_type(record_type);
-  return lacks_domain ? field.type.get_base_type() : field.type;
-}
-
 ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t index) {
   if (record->kind == ExpressionKind::kCall && record->function->name == kMakeRecord &&
       !record->contains_kind(ExpressionKind::kSetReturningCall)) {
@@ -335,7 +288,7 @@ ExpressionPtr ExpressionBuilder::build_field(const ExpressionPtr& record, size_t
                          get_record_fields(record->type.id)[index].type.collation);
   }
   return build_internal_call(
-      kGetArrayElement, get_field_type(record->type.id, get_record_fields(record->type.id)[index]),
+      kGetArrayElement, get_record_fields(record->type.id)[index].type,
       {record, make_constant(Value::from_integer(static_cast<int64_t>(index) + 1), TypeId::kInt4)});
 }
 
@@ -353,7 +306,6 @@ ExpressionList ExpressionBuilder::expand_record(const ExpressionPtr& record) {
 }
 
 ExpressionPtr ExpressionBuilder::build_operator(std::string_view symbol, ExpressionList operands) {
-  adapt_lsns(operands);
   const ResolvedFunction function = resolve_operator(symbol, list_types(operands));
   const TypeId domain = apply_polymorphic_domains(*function.scalar, function, operands);
   ExpressionPtr call = build_call(function, std::move(operands));

@@ -78,18 +78,6 @@ class ExpressionBuilder {
   std::span<const TypeId> exchange_literal_enum_types(std::span<const TypeId> types) {
     return std::exchange(literal_enum_types_, types);
   }
-  // In release 0.5, a slot's LSNs had the type text. While this is set, as for stored queries,
-  // adapt_lsns has an effect. Returns the previous value.
-  bool exchange_lsn_tolerance(bool tolerates) { return std::exchange(tolerates_lsns_, tolerates); }
-  // Casts the LSNs among `operands` to text if another operand is a string that is no LSN.
-  void adapt_lsns(std::span<ExpressionPtr> operands);
-  // The same for the operand of ANY or ALL, beside the elements of an untyped `array`.
-  void adapt_lsn_to_array(ExpressionPtr& operand, const ExpressionPtr& array);
-  // Returns the operands that those two have cast, and those of add_text_lsn.
-  [[nodiscard]] const absl::flat_hash_set<ExpressionPtr>& get_text_lsns() const {
-    return text_lsns_;
-  }
-  void add_text_lsn(ExpressionPtr operand) { text_lsns_.insert(std::move(operand)); }
   // Gives an operand of type kUnknown the type text.
   ExpressionPtr resolve_unknown(ExpressionPtr operand);
   // Coerces `operands` to their common type, and returns it.
@@ -112,8 +100,6 @@ class ExpressionBuilder {
                              bool is_relation_row = false);
   // For ROW(...). A conversion to a composite type gives its untyped `values` the fields' types.
   ExpressionPtr build_row_constructor(const ExpressionList& values);
-  // The type that a selection of `field` from a record of `record_type` has.
-  [[nodiscard]] DataType get_field_type(TypeId record_type, const RecordField& field) const;
   ExpressionPtr build_field(const ExpressionPtr& record, size_t index);
   // Returns all fields. Throws 42809 if `record` has another type.
   ExpressionList expand_record(const ExpressionPtr& record);
@@ -170,8 +156,6 @@ class ExpressionBuilder {
   absl::btree_map<int, TypeId> catalog_literals_;
   std::span<const TypeId> literal_enum_types_;
   int conditional_depth_ = 0;
-  bool tolerates_lsns_ = context_.dumped_definition.has_value();
-  absl::flat_hash_set<ExpressionPtr> text_lsns_;
   bool tracks_domain_calls_ = false;
   size_t repeated_node_count_ = 0;
   // Raised last, because PostgreSQL folds constants after it has checked the whole statement.

@@ -46,16 +46,6 @@ bool returns_composite(const StatementState& state, const ast::Expression& call,
           is_composite_type(get_result_type(*state.last_called_function).id));
 }
 
-// Up to release 0.6, the column aliases of a function renamed the fields of its whole row in a view
-// or an unquoted body. Text that an earlier release has stored or dumped keeps that meaning, and
-// any other definition avoids it with ROWS FROM, which is equivalent in PostgreSQL.
-bool aliases_rename_fields(const StatementState& state, const ast::FromItem& item) {
-  if (item.is_rows_from) return false;
-  if (state.view_recorder != nullptr && state.expanding_views.empty())
-    return !state.view_recorder->is_new_text;
-  return state.query_owner != nullptr || state.find_text_owner() != nullptr;
-}
-
 // A set-returning function cannot read the catalog, so this one expands the result of another.
 ast::Expression add_publication_lookup(ast::Expression call) {
   call.text = "tessera_describe_published_tables";
@@ -131,7 +121,7 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
     if (is_record_type(value->type.id)) {
       const std::span<const RecordField> fields = get_record_fields(value->type.id);
       for (const RecordField& field : fields) {
-        columns.push_back({field.name, state_.builder.get_field_type(value->type.id, field)});
+        columns.push_back({field.name, field.type});
         if (state_.view_recorder != nullptr && state_.expanding_views.empty())
           state_.view_recorder->record_field_selection(value->type.id, &field - fields.data());
       }
@@ -169,13 +159,12 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
   const bool has_composite_result =
       values.size() == 1 && returns_composite(state_, call, result_type.id);
   const bool has_named_row = has_composite_result && !item.has_ordinality;
-  bool has_renamed_field = false;
+  bool has_aliased_field = false;
   if (has_named_row && !field_aliases.empty() && field_aliases.size() <= columns.size()) {
     if (names.empty()) names = columns;
     for (size_t index = 0; index < field_aliases.size(); ++index) {
       const std::string& alias = names[index].name = field_aliases[index];
-      if (aliases_rename_fields(state_, item) && !alias.starts_with(kUnusedColumnPrefix))
-        has_renamed_field |= std::exchange(columns[index].name, alias) != alias;
+      has_aliased_field |= !alias.starts_with(kUnusedColumnPrefix) && columns[index].name != alias;
     }
     field_aliases = {};
   }
@@ -210,9 +199,8 @@ BoundSource FromClause::bind_function(const ast::Expression& call, const ast::Fr
                            store_columns(std::move(columns)), field_aliases);
   scope_.rename_last_columns(store_columns(std::move(names)));
   scope_.get_last_relation().is_scalar = is_scalar;
-  if (has_named_row && !has_renamed_field)
-    scope_.get_last_relation().function_row_type = result_type;
-  if (has_renamed_field) scope_.get_last_relation().renaming_position = call.position;
+  if (has_named_row) scope_.get_last_relation().function_row_type = result_type;
+  if (has_aliased_field) scope_.get_last_relation().aliased_call_position = call.position;
   scope_.get_last_relation().has_numbered_rows = has_composite_result && item.has_ordinality;
   return source;
 }

@@ -34,20 +34,6 @@ const RecordUse* find_original_use(StatementState& state, const ast::Expression&
   return uses->find_use(node);
 }
 
-// A definition that was written for release 0.6 can select a field of a function's whole row by its
-// column alias. Returns the aliases that `node` means, or else `names`.
-const std::vector<std::string>& find_legacy_names(const StatementState& state,
-                                                  const ast::Expression& node, TypeId record_type,
-                                                  const std::vector<std::string>& names) {
-  const auto [first, last] = state.function_row_aliases.equal_range(record_type);
-  const bool selects_field = node.kind == ast::ExpressionKind::kField && !is_field_expansion(node);
-  if (!selects_field || std::ranges::count(names, node.text) > 0) return names;
-  for (auto entry = first; entry != last; ++entry) {
-    if (std::ranges::count(entry->second, node.text) > 0) return entry->second;
-  }
-  return names;
-}
-
 }  // namespace
 
 RecordUse& RecordUses::add_use(const ast::Expression& node) {
@@ -95,7 +81,7 @@ std::vector<std::string> list_field_names(StatementState& state, const ast::Expr
   const std::vector<std::string>& original_names =
       original != nullptr && original->original_names.size() <= names.size()
           ? original->original_names
-          : find_legacy_names(state, node, record_type, names);
+          : names;
   if (RecordUse* use = find_recorded_use(state, node)) *use = {original_names, names};
   return original_names;
 }
@@ -110,7 +96,6 @@ RecordUses list_record_uses(BindingContext context, const RelationDescriptor& vi
   state.uses_original_rows = uses_original_rows;
   state.expanding_views = {&view};
   state.view_expansion = &expansion;
-  state.builder.exchange_lsn_tolerance(true);
   state.record_uses = &uses;
   bind_select(state, query, nullptr);
   return uses;

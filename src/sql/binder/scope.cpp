@@ -313,7 +313,7 @@ Scope::WholeRow Scope::resolve_whole_row(std::string_view relation_name) const {
   row.table = relation->table;
   row.function_row_type = relation->function_row_type;
   row.has_numbered_rows = relation->has_numbered_rows;
-  row.renaming_position = relation->renaming_position;
+  row.aliased_call_position = relation->aliased_call_position;
   // In a view, columns added after its definition have no names, but belong to the table's row.
   if (const RelationDescriptor* table = relation->row_source;
       table != nullptr && table->version != 0) {

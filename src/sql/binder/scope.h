@@ -115,8 +115,8 @@ class Scope {
     std::optional<DataType> function_row_type{};
     // It is a function with a composite result type and WITH ORDINALITY.
     bool has_numbered_rows = false;
-    // The position of the call if it is a function whose aliases rename the row's fields, or 0.
-    int renaming_position = 0;
+    // The position of the call if it is a function whose aliases differ from its fields, or 0.
+    int aliased_call_position = 0;
     // See row_address.h.
     bool has_row_address = false;
     // The last element of ColumnUses::reads, or null.
@@ -132,7 +132,7 @@ class Scope {
     // Those of Relation.
     std::optional<DataType> function_row_type{};
     bool has_numbered_rows = false;
-    int renaming_position = 0;
+    int aliased_call_position = 0;
   };
   // For the tables that a view names.
   struct ColumnAccess {

@@ -17,20 +17,14 @@ std::vector<ResultColumn> describe_operand(const BoundSelect& operand) {
 }
 
 // Gives `columns`, which began as those of `first`, the common types of themselves and `operand`.
-void unify_columns(ExpressionBuilder& builder, std::vector<ResultColumn>& columns,
-                   const BoundSelect& first, const BoundSelect& operand,
+void unify_columns(std::vector<ResultColumn>& columns, const BoundSelect& operand,
                    std::string_view construct) {
   if (operand.columns.size() != columns.size()) {
     throw SqlError(SqlState::kSyntaxError, "each {} query must have the same number of columns",
                    construct);
   }
   for (size_t index = 0; index < columns.size(); ++index) {
-    const DataType type = columns[index].type;
-    ExpressionPtr values[] = {
-        type.id == TypeId::kUnknown ? first.outputs[index] : make_column(index, type),
-        operand.outputs[index]};
-    builder.adapt_lsns(values);
-    const DataType types[] = {values[0]->type, values[1]->type};
+    const DataType types[] = {columns[index].type, operand.outputs[index]->type};
     columns[index].type = select_common_type(types, construct);
   }
 }
@@ -43,8 +37,6 @@ void coerce_operand(ExpressionBuilder& builder, const std::vector<ResultColumn>&
   for (uint32_t index = 0; index < columns.size(); ++index) {
     ExpressionPtr& output = operand.outputs[index];
     if (output->type.id == TypeId::kUnknown) output = builder.coerce(output, columns[index].type);
-    if (output->type.id == TypeId::kPgLsn && columns[index].type.id == TypeId::kText)
-      builder.add_text_lsn(output);
     outputs.push_back(builder.coerce(make_column(index, output->type), columns[index].type));
     has_cast |= outputs.back()->kind != ExpressionKind::kColumn;
   }
@@ -156,8 +148,7 @@ BoundSetOperation bind_set_operation(StatementState& state, const ast::SelectSta
     if (bound.operands.size() == 1) {
       columns = describe_operand(operand);
     } else {
-      unify_columns(state.builder, columns, bound.operands.front(), operand,
-                    kNames[static_cast<size_t>(operation.kind)]);
+      unify_columns(columns, operand, kNames[static_cast<size_t>(operation.kind)]);
     }
   }
   if (!operation.is_all || operation.kind != ast::SetOperation::Kind::kUnion) {

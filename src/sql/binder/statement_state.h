@@ -4,6 +4,7 @@
 
 #include <forward_list>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <tuple>
@@ -100,9 +101,9 @@ struct StatementState {
   std::map<QualifiedName, TypeId> named_types;
   // The OID of the relation whose whole rows have an anonymous type, or 0 if several have it.
   std::map<TypeId, uint32_t> row_relation_oids;
-  // The column aliases of the functions whose whole rows the current stored text has, by the type
-  // of the row. See list_field_names.
-  std::multimap<TypeId, std::vector<std::string>> function_row_aliases;
+  // The calls in FROM whose whole row is used, and has other field names than their column aliases.
+  // Each is the size of `expanding_views` and the call's position.
+  std::set<std::pair<size_t, int>> aliased_row_calls;
   // The stored functions in the statement's own text, by the position of the call.
   std::map<int, std::shared_ptr<const RelationDescriptor>> called_functions;
   RewrittenNodes rewritten_nodes;

@@ -103,7 +103,7 @@ ast::Expression parse_stored_expression(const RelationDescriptor& table, std::st
 
 std::shared_ptr<const StoredExpressions> StoredExpressionCache::load_expressions(
     const BindingContext& context, const std::shared_ptr<const RelationDescriptor>& relation) {
-  if (context.stored_expression_cache == nullptr || context.dumped_definition)
+  if (context.stored_expression_cache == nullptr)
     return bind_stored_expressions(context, *relation);
   auto& entries = context.stored_expression_cache->entries_;
   if (const LoopAccess access; access.is_granted()) {

@@ -26,7 +26,6 @@ class StoredQueryWriter {
                 [this](ast::FromItem& item) { add_schema(std::get<ast::TableName>(item.source)); },
             .replace_type = std::bind_front(&StoredTextWriter::replace_type, &writer_),
             .replace_item = std::bind_front(&StoredQueryWriter::replace_item, this),
-            .change_function = std::bind_front(&StoredQueryWriter::mark_function, this),
             .replace_function_name =
                 std::bind_front(&StoredTextWriter::replace_function_name, &writer_),
             .change_target = std::bind_front(&StoredQueryWriter::add_schema, this),
@@ -48,13 +47,6 @@ class StoredQueryWriter {
     const bool is_in_pg_catalog =
         table.is_virtual && table.relation->schema != "information_schema";
     name.schema = is_in_pg_catalog ? "pg_catalog" : table.relation->schema;
-  }
-
-  // See aliases_rename_fields.
-  void mark_function(ast::FromItem& item) const {
-    item.is_rows_from |= state_.view_recorder->is_new_text &&
-                         !state_.function_row_aliases.empty() && !item.column_aliases.empty() &&
-                         item.column_types.empty() && !item.has_ordinality;
   }
 
   [[nodiscard]] const std::vector<std::string>* find_join_columns(const ast::Join& join) const {
@@ -125,23 +117,47 @@ class StoredQueryWriter {
   absl::flat_hash_set<int> table_positions_;
 };
 
+// Stored text as SQL that parses, with an identifier for each placeholder.
+class MaskedText {
+ public:
+  // No identifier is a part of `reserved_text`.
+  MaskedText(const std::string& text, const std::string& reserved_text) {
+    std::string prefix = "placeholder_";
+    for (int number = 0; (text + reserved_text).find(prefix) != std::string::npos; ++number)
+      prefix = fmt::format("placeholder{}_", number);
+    sql_ = replace_placeholders(text, [&](const Placeholder& placeholder) {
+      const auto [entry, is_new] = identifiers_by_placeholder_.try_emplace(
+          format_placeholder(placeholder),
+          format_name(prefix + std::to_string(identifiers_by_placeholder_.size())));
+      if (is_new) placeholders_by_identifier_[entry->second] = entry->first;
+      return entry->second;
+    });
+  }
+
+  [[nodiscard]] const std::string& get_identifier(const Placeholder& placeholder) {
+    return identifiers_by_placeholder_[format_placeholder(placeholder)];
+  }
+
+  // Returns stored text again.
+  [[nodiscard]] std::string format_statements(const FormatHooks& hooks) const {
+    std::vector<std::string> texts;
+    for (const ast::Statement& statement : parse_statements(sql_))
+      texts.push_back(format_statement(statement, hooks));
+    return absl::StrReplaceAll(fmt::format("{}", fmt::join(texts, ";")),
+                               placeholders_by_identifier_);
+  }
+
+ private:
+  std::string sql_;
+  std::map<std::string, std::string> identifiers_by_placeholder_;
+  std::map<std::string, std::string> placeholders_by_identifier_;
+};
+
 // Returns the stored statements of `text` with the aliases of add_call_aliases.
 std::string write_call_aliases(const std::string& text, uint32_t oid, const std::string& alias) {
-  // Each placeholder is parsed as an identifier that neither `text` nor `alias` contains.
-  std::string prefix = "placeholder_";
-  for (int number = 0; (text + alias).find(prefix) != std::string::npos; ++number)
-    prefix = fmt::format("placeholder{}_", number);
-  std::map<std::string, std::string> identifiers_by_placeholder;
-  std::map<std::string, std::string> placeholders_by_identifier;
-  const std::string sql = replace_placeholders(text, [&](const Placeholder& placeholder) {
-    const auto [entry, is_new] = identifiers_by_placeholder.try_emplace(
-        format_placeholder(placeholder),
-        format_name(prefix + std::to_string(identifiers_by_placeholder.size())));
-    if (is_new) placeholders_by_identifier[entry->second] = entry->first;
-    return entry->second;
-  });
+  MaskedText masked_text(text, alias);
   const std::string function_identifier =
-      identifiers_by_placeholder[format_placeholder({Placeholder::Kind::kFunction, oid})];
+      masked_text.get_identifier({Placeholder::Kind::kFunction, oid});
   bool has_new_alias = false;
   const auto needs_alias = [&](const ast::Expression& expression) {
     const ast::Expression& node = get_naming_node(expression);
@@ -159,11 +175,8 @@ std::string write_call_aliases(const std::string& text, uint32_t oid, const std:
     if (item.alias.empty() && needs_alias(std::get<ast::Expression>(item.source)))
       item.alias = alias;
   };
-  std::vector<std::string> texts;
-  for (const ast::Statement& statement : parse_statements(sql))
-    texts.push_back(format_statement(statement, hooks));
-  if (!has_new_alias) return text;
-  return absl::StrReplaceAll(fmt::format("{}", fmt::join(texts, ";")), placeholders_by_identifier);
+  std::string aliased_text = masked_text.format_statements(hooks);
+  return has_new_alias ? aliased_text : text;
 }
 
 }  // namespace
@@ -171,6 +184,10 @@ std::string write_call_aliases(const std::string& text, uint32_t oid, const std:
 std::string write_stored_query(StatementState& state, const ast::Statement& statement,
                                RelationDescriptor& owner) {
   return StoredQueryWriter(state, statement).write_statement(statement, owner);
+}
+
+std::string rewrite_stored_statements(const std::string& text, const FormatHooks& hooks) {
+  return MaskedText(text, "").format_statements(hooks);
 }
 
 void add_call_aliases(RelationDescriptor& owner, uint32_t oid, const std::string& old_name) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sql/binder/statement_state.h"
+#include "sql/parser/parser.h"
 
 namespace tessera {
 
@@ -8,6 +9,9 @@ namespace tessera {
 // types and functions that it uses to `owner`. The placeholders of relations are unresolved.
 std::string write_stored_query(StatementState& state, const ast::Statement& statement,
                                RelationDescriptor& owner);
+
+// Formats the stored statements of `text` with `hooks`, to which each placeholder is an identifier.
+std::string rewrite_stored_statements(const std::string& text, const FormatHooks& hooks);
 
 // An output or a FROM item without an alias has the name of the function that it calls. Before the
 // function `oid` is renamed, this gives them the alias `old_name` in the list_query_texts of

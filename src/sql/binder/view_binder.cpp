@@ -190,9 +190,6 @@ void bind_view_definition(const ast::Statement& query, std::span<const std::stri
   }
   ViewRecorder recorder;
   recorder.row_columns.emplace();
-  // The text of a stored view, which has sources, or of a dumped one keeps its meaning.
-  recorder.expands_aliased_rows = view.get_view().sources.empty() && !context.dumped_definition;
-  recorder.is_new_text = recorder.expands_aliased_rows;
   for (const ViewSource& source : view.get_view().sources)
     recorder.sources[source.local_name].column_count = source.column_count;
   StatementState state(context);
@@ -256,9 +253,7 @@ void bind_stored_query(StatementState& state, const RelationDescriptor& view,
   auto outer_literals = std::exchange(state.builder.get_literal_types(), {});
   auto outer_catalog_literals = std::exchange(state.builder.get_catalog_literals(), {});
   const auto outer_enum_types = state.builder.exchange_literal_enum_types({});
-  const bool outer_lsn_tolerance = state.builder.exchange_lsn_tolerance(true);
   auto outer_subqueries = std::exchange(state.subquery_indexes, {});
-  auto outer_aliases = std::exchange(state.function_row_aliases, {});
   state.expanding_views.push_back(&view);
   ViewExpansion expansion{query};
   const absl::Cleanup restore_expansion =
@@ -274,11 +269,9 @@ void bind_stored_query(StatementState& state, const RelationDescriptor& view,
   state.expanding_views.pop_back();
   state.view_nesting_depth -= nesting_depth;
   state.subquery_indexes = std::move(outer_subqueries);
-  state.function_row_aliases = std::move(outer_aliases);
   state.builder.get_literal_types() = std::move(outer_literals);
   state.builder.get_catalog_literals() = std::move(outer_catalog_literals);
   state.builder.exchange_literal_enum_types(outer_enum_types);
-  state.builder.exchange_lsn_tolerance(outer_lsn_tolerance);
 }
 
 BoundSelect expand_view(StatementState& state, const RelationDescriptor& view) {

@@ -50,13 +50,6 @@ struct ViewRecorder {
   std::optional<std::vector<RowColumn>> row_columns;
   // The name and the record type of each field that the query selects.
   std::set<std::pair<std::string, TypeId>> selected_fields;
-  // `(alias).*` has the column aliases, and is recorded like a `*` if they rename a column.
-  bool expands_aliased_rows = false;
-  // False if the text comes from the catalog or from a dump of an earlier release.
-  bool is_new_text = false;
-  // The positions of the function calls whose column aliases rename the fields of a whole row that
-  // the query uses. See aliases_rename_fields.
-  std::set<int> renaming_positions;
   // The SQL text that each `*` stands for.
   absl::flat_hash_map<const ast::Expression*, std::string> star_texts;
   // The names that a (record).* in a body stands for.

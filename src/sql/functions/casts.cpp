@@ -368,8 +368,7 @@ std::optional<Conversion> find_catalog_conversion(TypeId source, TypeId target) 
       (target == kOid || target == kInt4 || target == kInt8))
     return Conversion{target == kOid ? kImplicit : kAssignment};
   if (source == kXid8 && target == kXid) return Conversion{kExplicit, truncate_transaction_id};
-  // Up to release 0.5, the LSNs of pg_replication_slots were text.
-  if ((source == kChar || source == kPgNodeTree || source == kPgLsn) && target == kText)
+  if ((source == kChar || source == kPgNodeTree) && target == kText)
     return make_text_conversion(source, target, kImplicit);
   if (target == kChar && is_string_type(source))
     return make_text_conversion(source, target, kAssignment);

@@ -215,7 +215,7 @@ struct FromItem {
   std::vector<std::string> column_aliases;
   bool is_lateral = false;
   bool has_ordinality = false;
-  // ROWS FROM with one function. It matters only in stored text: see aliases_rename_fields.
+  // ROWS FROM with one function. It does not change the meaning.
   bool is_rows_from = false;
   // With a column definition list, the type for each of `column_aliases`.
   std::vector<TypeName> column_types;

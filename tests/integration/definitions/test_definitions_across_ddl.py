@@ -271,8 +271,9 @@ def test_dumped_view_keeps_later_json_key(database):
         CREATE VIEW labeled AS SELECT id, label FROM list_items(), labels;
         CREATE VIEW labeled_documents AS SELECT to_jsonb(r), label FROM list_items() r, labels;
         CREATE VIEW aliased AS SELECT (r).* FROM list_items() r (number);
+        SET tessera.legacy_dump = '0.8';
         CREATE VIEW alias_field AS
-            SELECT (s.r).number FROM (SELECT r FROM list_items() r (number)) s;
+            SELECT (s.r).number FROM (SELECT r FROM ROWS FROM (list_items()) r (number)) s;
         ALTER TABLE items ADD label text DEFAULT 'b';"""
     )
     target = database.create_database()
@@ -434,6 +435,7 @@ def test_body_selects_field_by_alias(database):
         """
         CREATE TABLE items AS SELECT 1 AS id, 5 AS price;
         CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'SELECT * FROM items';
+        SET tessera.legacy_dump = '0.5';
         CREATE FUNCTION get_number() RETURNS int
             RETURN (SELECT (s.r).number FROM (SELECT r FROM list_items() r (number)) s);
         SELECT get_number()""",

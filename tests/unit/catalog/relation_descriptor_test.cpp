@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "catalog/legacy_descriptors.h"
 #include "catalog/object_dependencies.h"
 #include "catalog/relation_descriptor.pb.h"
 #include "common/sql_error.h"
@@ -23,21 +22,6 @@ RelationDescriptor make_orders_descriptor() {
           .placement = {.kind = RelationPlacement::Kind::kHashDistributed}};
 }
 
-proto::StoredRelation make_legacy_message(const RelationDescriptor& descriptor) {
-  proto::StoredRelation stored;
-  EXPECT_TRUE(stored.ParseFromString(encode_relation_descriptor(descriptor)));
-  stored.set_format_version(3);
-  return stored;
-}
-
-std::vector<RelationDescriptor> upgrade_messages(
-    const std::vector<proto::StoredRelation>& messages) {
-  std::vector<std::string> encodings(messages.size());
-  std::ranges::transform(messages, encodings.begin(), &proto::StoredRelation::SerializeAsString);
-  return decode_legacy_catalog(std::vector<std::string_view>(encodings.begin(), encodings.end()))
-      .entries;
-}
-
 TEST(RelationDescriptor, ViewDependsOnSourcesAndOnTablesOfIndexes) {
   const RelationDescriptor view{
       .oid = 20000,
@@ -48,23 +32,6 @@ TEST(RelationDescriptor, ViewDependsOnSourcesAndOnTablesOfIndexes) {
   EXPECT_THAT(list_dependencies(view), testing::ElementsAre(20004, 20008));
 }
 
-TEST(RelationDescriptor, LegacyForeignKeyGetsAnIndexThatPrecedesIt) {
-  RelationDescriptor table = make_orders_descriptor();
-  table.oid = 20000;
-  table.indexes = {{.oid = 20004, .keys = {{.column = 0}, {.column = 1}}, .is_unique = true}};
-  table.primary_key_oid = 20012;
-  for (const auto& [key_oid, expected_index_oid] : {std::pair(20008U, 20004U), {20016U, 20012U}}) {
-    table.foreign_keys = {{.columns = {0, 1}, .referenced_columns = {0, 1}, .oid = key_oid}};
-    proto::StoredRelation stored = make_legacy_message(table);
-    auto& name = *stored.mutable_foreign_keys(0)->mutable_legacy_referenced_table();
-    name.set_schema(table.schema);
-    name.set_name(table.name);
-    const ForeignKey key = upgrade_messages({stored})[0].foreign_keys[0];
-    EXPECT_EQ(key.referenced_table_oid, table.oid);
-    EXPECT_EQ(key.index_oid, expected_index_oid);
-  }
-}
-
 TEST(RelationDescriptor, RoundTripsBothPlacements) {
   RelationDescriptor descriptor = make_orders_descriptor();
   EXPECT_EQ(decode_relation_descriptor(encode_relation_descriptor(descriptor)), descriptor);
@@ -72,19 +39,6 @@ TEST(RelationDescriptor, RoundTripsBothPlacements) {
   descriptor.placement = {.shard_id = 2};
   EXPECT_EQ(decode_relation_descriptor(encode_relation_descriptor(descriptor)), descriptor);
   EXPECT_THAT(list_relation_shards(descriptor, 3), testing::ElementsAre(2));
-}
-
-TEST(RelationDescriptor, AddsUnitsToOldIntervalArrayDefaults) {
-  // INTERVAL HOUR, without a precision.
-  constexpr int32_t kHourTypmod = (1024 << 16) | 0xFFFF;
-  RelationDescriptor descriptor = make_orders_descriptor();
-  descriptor.columns[1].type = {get_array_type(TypeId::kInterval), kHourTypmod};
-  for (const auto& [stored_text, expected_text] :
-       {std::pair("'{1}'", "'{01:00:00}'"), {"'{00:00:01}'", "'{00:00:01}'"}}) {
-    descriptor.columns[1].default_expression = stored_text;
-    EXPECT_EQ(upgrade_messages({make_legacy_message(descriptor)})[0].columns[1].default_expression,
-              expected_text);
-  }
 }
 
 // Returns whether an index of `function_revision` with the key `expression` needs a rebuild.

@@ -1,8 +1,8 @@
 #include "coordinator/commands/ddl/sql_bodies.h"
 
 #include "catalog/routines.h"
-#include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/dependencies.h"
+#include "coordinator/migration/legacy_queries.h"
 #include "coordinator/routines/procedural/session_interpreter.h"
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "coordinator/state/session_computation.h"
@@ -55,11 +55,11 @@ Task<DescriptorPtr> bind_unquoted_body(SessionContext& session, DescriptorPtr en
   RelationDescriptor bound = *entry;
   // As in PostgreSQL, a dump loads although the result's row type has gained a column.
   const bool checks_result = session.settings.get_setting("check_function_bodies") != "off";
-  const auto dumped_definition = find_dumped_definition(session.settings);
+  const std::optional<std::string> dump_release = find_dump_release(session.settings);
   const auto bind_body = [&](BindingContext context) {
     // A trigger can create a routine.
     context.transition_tables = {};
-    context.dumped_definition = dumped_definition;
+    if (dump_release) convert_dumped_body(context, *dump_release, bound);
     const std::vector<ResultColumn> columns = bind_routine_body(context, bound);
     if (checks_result) validate_result_columns(*entry, columns);
   };

@@ -1,11 +1,11 @@
 #include "coordinator/commands/ddl/views.h"
 
 #include "catalog/routines.h"
-#include "coordinator/commands/copy/restore_mode.h"
 #include "coordinator/commands/ddl/create_table.h"
 #include "coordinator/commands/ddl/dependencies.h"
 #include "coordinator/commands/ddl/table_options.h"
 #include "coordinator/commands/ddl/type_users.h"
+#include "coordinator/migration/legacy_queries.h"
 #include "coordinator/schema/locks/definition_locks.h"
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/view_binder.h"
@@ -89,15 +89,16 @@ Task<QuerySources> lock_query_sources(SessionContext& session,
 Task<> bind_view_query(SessionContext& session, const ast::Statement& query,
                        std::span<const std::string> column_names, const QuerySources& sources,
                        RelationDescriptor& view) {
-  const auto dumped_definition = find_dumped_definition(session.settings);
+  const std::optional<std::string> dump_release = find_dump_release(session.settings);
   co_await run_unauthorized_binding(
       session,
-      [&](BindingContext context) {
-        context.dumped_definition = dumped_definition;
+      [&](const BindingContext& context) {
         // The view stores its query as text, and none of its columns is a record.
         RecordTypeReferences record_types;
         const RecordTypeScope type_scope(&record_types);
-        bind_view_definition(query, column_names, context, view);
+        bind_view_definition(
+            dump_release ? convert_dumped_view(context, query, *dump_release) : query, column_names,
+            context, view);
       },
       sources.entries);
   co_await resolve_relation_placeholders(session, view);

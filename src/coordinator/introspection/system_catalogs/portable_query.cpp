@@ -24,7 +24,6 @@ class PortableFormatter {
                     std::vector<std::string> parameter_names)
       : catalog_(catalog),
         called_functions_(state.called_functions),
-        text_lsns_(state.builder.get_text_lsns()),
         parameter_names_(std::move(parameter_names)),
         recorder_(*state.view_recorder),
         joins_(*recorder_.using_joins),
@@ -191,12 +190,6 @@ class PortableFormatter {
 
   std::string replace_node(const ast::Expression& node) {
     if (std::exchange(unchanged_node_, nullptr) == &node) return {};
-    if (const auto bound = recorder_.expressions.find({node.position, node.kind});
-        std::exchange(cast_node_, nullptr) != &node && bound != recorder_.expressions.end() &&
-        text_lsns_.contains(bound->second)) {
-      cast_node_ = &node;
-      return fmt::format("CAST({} AS text)", format_node(node));
-    }
     if (const auto argument = argument_types_.extract(&node))
       return fmt::format("CAST({} AS {})", format_node(node),
                          catalog_.format_type(argument.mapped()));
@@ -445,9 +438,6 @@ class PortableFormatter {
 
   const CatalogReader& catalog_;
   const std::map<int, std::shared_ptr<const RelationDescriptor>>& called_functions_;
-  const absl::flat_hash_set<ExpressionPtr>& text_lsns_;
-  // The node around which replace_node is writing a cast to text.
-  const ast::Expression* cast_node_ = nullptr;
   const std::vector<std::string> parameter_names_;
   const ViewRecorder& recorder_;
   const UsingJoinRecorder& joins_;
@@ -472,21 +462,6 @@ bool can_bind_query(const BindingContext& context, const RelationDescriptor& own
   } catch (const SqlError&) {
     return false;
   }
-}
-
-// Returns `query` with a subquery around each function call at one of `positions`. The column
-// aliases of a subquery rename the fields of its whole row, as those of a function did up to
-// release 0.6.
-std::string wrap_renaming_calls(const ast::Statement& query, const std::set<int>& positions) {
-  const auto wrap_call = [&](ast::FromItem& item) {
-    if (item.column_aliases.empty() ||
-        !positions.contains(std::get<ast::Expression>(item.source).position))
-      return;
-    item.source = std::make_shared<const ast::SelectStatement>(ast::SelectStatement{
-        .items = {{.expression = {.kind = Syntax::kStar}}}, .from = {{.source = item.source}}});
-    item.is_lateral = true;
-  };
-  return format_statement(query, {.change_function = wrap_call});
 }
 
 // Returns the names of the inputs of `owner`, unless a column or an output in `text` could hide
@@ -522,14 +497,9 @@ std::string format_portable_query(const CatalogReader& catalog, const BindingCon
   StatementState state(context, list_input_types(owner));
   state.view_recorder = &recorder;
   state.adds_presence_markers = true;
-  state.builder.exchange_lsn_tolerance(true);
   try {
     const ast::Statement query = parse_printed_query(owner, text);
     bind_command(state, query, nullptr);
-    if (!recorder.renaming_positions.empty()) {
-      return format_portable_query(catalog, context, owner,
-                                   wrap_renaming_calls(query, recorder.renaming_positions));
-    }
     const auto format_text = [&] {
       return format_statement(
           query, PortableFormatter(catalog, state, list_visible_inputs(owner, text)).get_hooks());

@@ -10,10 +10,9 @@ std::vector<RelationDescriptor> make_initial_entries(const std::string& database
 // Returns the entry of the schema that a new database has.
 RelationDescriptor make_public_schema(uint32_t database_oid);
 
-// Fills an empty catalog with the initial entries, or with the upgraded entries of release 0.1, 0.2
-// or 0.3, whose rows it deletes. That is one transaction, so after a crash the catalog is either
-// complete or still empty. It also upgrades the catalog of release 0.4. Concurrent callers wait for
-// each other.
+// Fills an empty catalog with the initial entries, or converts that of an earlier release. That is
+// one transaction, so after a crash the catalog is either complete or unchanged. Concurrent callers
+// wait for each other.
 Task<> set_up_catalog(LoopContext& loop);
 
 // Whether set_up_catalog has nothing to do. `database_row` is that of the first database, if any.

@@ -1,8 +1,9 @@
-#include "coordinator/schema/catalog/legacy_text.h"
+#include "coordinator/migration/legacy_text.h"
 
 #include <spdlog/spdlog.h>
 
 #include "catalog/routines.h"
+#include "coordinator/migration/legacy_queries.h"
 #include "coordinator/schema/catalog/stored_sql.h"
 #include "sql/binder/body_binder.h"
 #include "sql/binder/stored_expressions.h"
@@ -136,7 +137,8 @@ void bind_view(BindingContext context, std::span<const DescriptorPtr> entries,
   try {
     const std::string sql =
         format_query(parse_query_text(view.get_view().query), make_enum_hooks(tables));
-    bind_view_definition(parse_statements(sql).at(0), column_names, context, bound);
+    bind_view_definition(convert_dumped_view(context, parse_statements(sql).at(0), "0.1"),
+                         column_names, context, bound);
   } catch (const SqlError&) {
     std::erase_if(std::get<ViewDefinition>(view.definition).sources,
                   [](const ViewSource& source) { return source.oid == 0; });
@@ -157,6 +159,7 @@ bool depends_on_settings(BindingContext context, std::span<const DescriptorPtr> 
       continue;
     if (std::ranges::count(entries, (*used)->name, &RelationDescriptor::name) > 1) return true;
   }
+  convert_dumped_body(context, "0.4", routine);
   RelationDescriptor expected = routine;
   bind_routine_body(context, expected);
   FormatContext& format = context.format_context;
@@ -251,7 +254,7 @@ DescriptorPtr bind_legacy_body(SessionContext& session, std::span<const Descript
     // A function with the name of a built-in one has no schema in the text.
     schemas.insert(schemas.end(), {routine.schema, "public"});
     context.search_path = schemas;
-    context.dumped_definition.emplace();
+    convert_dumped_body(context, "0.4", bound);
     bind_routine_body(context, bound);
     resolve_literals(entries, bound, schemas);
     if (depends_on_settings(context, entries, routine, bound)) {

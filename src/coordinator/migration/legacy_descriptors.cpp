@@ -1,4 +1,4 @@
-#include "catalog/legacy_descriptors.h"
+#include "coordinator/migration/legacy_descriptors.h"
 
 #include <map>
 

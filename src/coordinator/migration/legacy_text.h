@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/legacy_descriptors.h"
+#include "coordinator/migration/legacy_descriptors.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/state/session_context.h"
 

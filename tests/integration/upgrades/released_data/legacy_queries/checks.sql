@@ -1,0 +1,11 @@
+TABLE expanded_rows;
+TABLE documents;
+TABLE fields;
+TABLE scalars;
+TABLE early_view;
+SELECT get_document(2);
+TABLE called_documents;
+TABLE type_names;
+TABLE pairs;
+TABLE slots;
+SELECT get_lsn();
