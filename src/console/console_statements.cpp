@@ -36,8 +36,10 @@ constexpr std::pair<std::string_view, std::string_view> kQueries[] = {
       FROM tessera_shards JOIN tessera_shard_majorities USING (shard_id) ORDER BY shard_id)"},
     {"archive", "SELECT * FROM tessera_archive"},
     {"hot_keys", R"(
-      SELECT schemaname, relname, key, shard_id, reads_per_second, locks_per_second, suggestion
-      FROM tessera_hot_keys ORDER BY reads_per_second + locks_per_second DESC LIMIT 8)"},
+      SELECT schemaname, relname, key, shard_id, reads_per_second, locks_per_second,
+        waits_per_second, suggestion, advice
+      FROM tessera_hot_keys
+      ORDER BY waits_per_second DESC, reads_per_second + locks_per_second DESC LIMIT 8)"},
     {"prepared_xacts", R"(
       SELECT xact_id::text AS xact_id, array_agg(shard_id ORDER BY shard_id) AS shard_ids,
         extract(epoch FROM max(age))::float8 AS age, bool_and(has_coordinator) AS has_coordinator,

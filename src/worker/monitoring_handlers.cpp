@@ -92,18 +92,30 @@ LockListResponse list_locks(ShardSet& shards, bool includes_granted) {
 
 proto::HotKeyResponse list_hot_keys(ShardSet& shards) {
   const ShardEnvironment& environment = shards.get_environment();
+  using enum HotKeySampler::Access;
+  std::map<std::tuple<ShardId, RelationId, std::string>, HotKeySampler::HotKey> merged_keys;
+  for (const HotKeySampler* sampler : {&environment.hot_keys, &environment.contended_keys}) {
+    for (const auto& hot_key :
+         sampler->list_hot_keys(kMaxHotKeyCount, environment.loop.get_time())) {
+      const auto [entry, is_new] =
+          merged_keys.try_emplace({hot_key.shard_id, hot_key.relation_id, hot_key.key}, hot_key);
+      HotKeySampler::AccessCounts& rates = entry->second.rates;
+      if (!is_new) std::ranges::transform(rates, hot_key.rates, rates.begin(), std::plus());
+    }
+  }
   proto::HotKeyResponse response;
-  for (const auto& hot_key :
-       environment.hot_keys.list_hot_keys(kMaxHotKeyCount, environment.loop.get_time())) {
+  for (const auto& [id, hot_key] : merged_keys) {
     // After a move, the new primary reports the key.
     if (!shards.find_primary(hot_key.shard_id)) continue;
     proto::HotKeyResponse::Key& key = *response.add_keys();
     key.set_shard_id(hot_key.shard_id);
     key.set_relation_id(hot_key.relation_id);
     key.set_key(hot_key.key);
-    key.set_reads_per_second(hot_key.reads_per_second);
-    key.set_locks_per_second(hot_key.locks_per_second);
-    key.set_queued_updates_per_second(hot_key.queued_updates_per_second);
+    key.set_reads_per_second(hot_key.get_rate(kRead));
+    key.set_locks_per_second(std::max(hot_key.get_rate(kLock), hot_key.get_rate(kWait)));
+    key.set_waits_per_second(hot_key.get_rate(kWait));
+    key.set_queued_updates_per_second(hot_key.get_rate(kQueuedUpdate));
+    key.set_late_updates_per_second(hot_key.get_rate(kLateUpdate));
   }
   return response;
 }

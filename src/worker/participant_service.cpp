@@ -177,6 +177,7 @@ Task<> ParticipantService::update_load_rates() {
     const TimePoint now = loop.get_time();
     for (const auto& [shard_id, primary] : shards_.get_primaries()) primary->load.update_rates(now);
     shards_.get_environment().hot_keys.update_rates(now);
+    shards_.get_environment().contended_keys.update_rates(now);
   }
 }
 

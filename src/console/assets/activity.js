@@ -26,7 +26,8 @@ export function renderHotKeys(keys) {
     ["Shard", (key) => createShardLink(key.shard_id), "number"],
     ["Reads/s", (key) => formatCount(key.reads_per_second), "number"],
     ["Locks/s", (key) => formatCount(key.locks_per_second), "number"],
-    ["Suggestion", (key) => key.suggestion ?? "", "wrapped code"],
+    ["Waits/s", (key) => formatCount(key.waits_per_second), "number"],
+    ["Advice", (key) => [key.suggestion, key.advice].filter(Boolean).join("\n"), "wrapped"],
   ]);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace tessera {
@@ -27,9 +28,7 @@ void HotKeySampler::record_sample(Access access, ShardId shard_id, RelationId re
       counts_.erase(ranking[index]);
   }
   Counts& counts = counts_[{shard_id, relation_id, std::string(key.substr(0, kMaxKeySize))}];
-  (access == Access::kRead   ? counts.read_count
-   : access == Access::kLock ? counts.lock_count
-                             : counts.queued_update_count) += static_cast<double>(interval_);
+  counts.access_counts[static_cast<size_t>(access)] += static_cast<double>(interval_);
   ++counts.sample_count;
   access_count_ += interval_;
   // A burst must not wait for update_rates.
@@ -44,8 +43,8 @@ void HotKeySampler::update_rates(TimePoint now) {
   const double decay = std::exp(-seconds / kTimeConstantSeconds);
   weighted_seconds_ = (weighted_seconds_ + seconds) * decay;
   for (auto& [key, counts] : counts_) {
-    counts = {counts.read_count * decay, counts.lock_count * decay,
-              counts.queued_update_count * decay, counts.sample_count * decay};
+    for (double& access_count : counts.access_counts) access_count *= decay;
+    counts.sample_count *= decay;
   }
   absl::erase_if(counts_, [](const auto& entry) {
     return entry.second.sample_count < kMinTrackedSampleCount;
@@ -60,7 +59,8 @@ std::vector<HotKeySampler::CountMap::const_iterator> HotKeySampler::rank_keys() 
   ranking.reserve(counts_.size());
   for (auto entry = counts_.begin(); entry != counts_.end(); ++entry) ranking.push_back(entry);
   std::ranges::sort(ranking, std::greater(), [](CountMap::const_iterator entry) {
-    return entry->second.read_count + entry->second.lock_count;
+    const AccessCounts& counts = entry->second.access_counts;
+    return std::accumulate(counts.begin(), counts.end(), 0.0);
   });
   return ranking;
 }
@@ -73,8 +73,8 @@ std::vector<HotKeySampler::HotKey> HotKeySampler::list_hot_keys(size_t max_count
     const auto& [shard_id, relation_id, key] = entry->first;
     const Counts& counts = entry->second;
     if (counts.sample_count < kMinReportedSampleCount || hot_keys.size() == max_count) continue;
-    hot_keys.push_back({shard_id, relation_id, key, counts.read_count / seconds,
-                        counts.lock_count / seconds, counts.queued_update_count / seconds});
+    hot_keys.push_back({shard_id, relation_id, key, counts.access_counts});
+    for (double& rate : hot_keys.back().rates) rate /= seconds;
   }
   return hot_keys;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstdint>
 #include <random>
 #include <string>
@@ -19,17 +20,30 @@ namespace tessera {
 // least frequent keys are dropped when the table is full.
 class HotKeySampler {
  public:
-  // kQueuedUpdate is a kLock that the table option speculative_increments would speed up.
-  enum class Access : uint8_t { kRead, kLock, kQueuedUpdate };
+  enum class Access : uint8_t {
+    kRead,
+    kLock,
+    // A kLock that waits.
+    kWait,
+    // One that the table option speculative_increments would speed up.
+    kQueuedUpdate,
+    // An update of a row that its transaction has locked earlier, while others wait for it.
+    kLateUpdate,
+  };
+  // Indexed by Access.
+  using AccessCounts = std::array<double, static_cast<size_t>(Access::kLateUpdate) + 1>;
 
   struct HotKey {
     ShardId shard_id = 0;
     RelationId relation_id = 0;
     // At most kMaxKeySize bytes.
     std::string key;
-    double reads_per_second = 0;
-    double locks_per_second = 0;
-    double queued_updates_per_second = 0;
+    AccessCounts rates{};
+
+    // Returns the accesses per second.
+    [[nodiscard]] double get_rate(Access access) const {
+      return rates[static_cast<size_t>(access)];
+    }
   };
 
   static constexpr size_t kMaxKeySize = 256;
@@ -50,9 +64,7 @@ class HotKeySampler {
   using Key = std::tuple<ShardId, RelationId, std::string>;
   // These decay with time.
   struct Counts {
-    double read_count = 0;
-    double lock_count = 0;
-    double queued_update_count = 0;
+    AccessCounts access_counts{};
     double sample_count = 0;
   };
   using CountMap = absl::flat_hash_map<Key, Counts>;

@@ -125,5 +125,7 @@ def test_hot_keys_suggest_the_option_for_an_interactive_queue(cluster):
     query = "SELECT suggestion FROM tessera_hot_keys WHERE suggestion IS NOT NULL"
     statement = "ALTER TABLE public.items SET (speculative_increments = true)"
     assert session.run_query(query) == [(statement,)]
+    [(advice,)] = session.run_query("SELECT advice FROM tessera_hot_keys LIMIT 1")
+    assert "only if the table's row locks protect nothing outside" in advice
     session.run_query(statement)
     assert session.run_query(query) == []

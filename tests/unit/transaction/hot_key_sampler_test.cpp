@@ -24,10 +24,10 @@ TEST(HotKeySamplerTest, FindsHotKeysAmongRareOnesAndForgetsThem) {
   const auto hot_keys = sampler.list_hot_keys(10, now);
   ASSERT_EQ(hot_keys.size(), 2);
   EXPECT_EQ(hot_keys[0].key, "hot");
-  EXPECT_NEAR(hot_keys[0].locks_per_second, 10000, 1500);
-  EXPECT_EQ(hot_keys[0].reads_per_second, 0);
+  EXPECT_NEAR(hot_keys[0].get_rate(kLock), 10000, 1500);
+  EXPECT_EQ(hot_keys[0].get_rate(kRead), 0);
   EXPECT_EQ(hot_keys[1].key, "warm");
-  EXPECT_NEAR(hot_keys[1].reads_per_second, 2000, 700);
+  EXPECT_NEAR(hot_keys[1].get_rate(kRead), 2000, 700);
 
   for (int second = 0; second < 60; ++second) sampler.update_rates(now += 1s);
   EXPECT_EQ(sampler.get_tracked_key_count(), 0);

@@ -240,6 +240,11 @@ Task<bool> Locker::acquire_lock(const RequestTarget& target, Lock& lock, const R
       transaction.locks.find_relation_lock(context_.request.relation_id()) != nullptr;
   lock.enqueue_waiter(waiter);
   if (waiter.is_granted) co_return true;
+  if (row_id != nullptr) {
+    context_.environment.contended_keys.count_access(HotKeySampler::Access::kWait,
+                                                     target.primary->get_shard_id(), row_id->first,
+                                                     row_id->second);
+  }
   // The row's entry can be gone after a failed wait.
   co_await continue_lock_wait(target, waiter, row_id != nullptr ? *row_id : RowId());
   co_return waiter.is_granted;
@@ -466,10 +471,14 @@ Task<RowEntry*> Locker::acquire_row_lock(const RequestTarget& target, RelationId
   const auto record_lock = [&] { target.transaction->locks.rows.push_back(row); };
   // As in PostgreSQL, a shared row lock does not wait for requests that are themselves waiting.
   const bool ignores_queue = policy.mode == kKeyShareLock || policy.mode == kShareLock;
-  if (accepts_provisional_version && provisional_.requires_receipts() &&
-      row->second.lock.has_waiters() && !context_.request.run_program().allows_speculation()) {
-    context_.environment.hot_keys.count_access(HotKeySampler::Access::kQueuedUpdate,
-                                               target.primary->get_shard_id(), relation_id, key);
+  if (accepts_provisional_version && row->second.lock.has_waiters()) {
+    const bool is_late = row->second.lock.is_held_by(*target.transaction);
+    if (is_late || (provisional_.requires_receipts() &&
+                    !context_.request.run_program().allows_speculation())) {
+      context_.environment.contended_keys.count_access(
+          is_late ? HotKeySampler::Access::kLateUpdate : HotKeySampler::Access::kQueuedUpdate,
+          target.primary->get_shard_id(), relation_id, key);
+    }
   }
   if (accepts_provisional_version) release_row_early(row->second);
   if (accepts_provisional_version && provisional_.requires_receipts() &&

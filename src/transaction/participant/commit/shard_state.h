@@ -52,6 +52,8 @@ struct ShardEnvironment {
   size_t chunk_count = 0;
   WaitQueue chunk_finished;
   HotKeySampler hot_keys{loop.get_time()};
+  // Has the accesses from Access::kWait on, which can be too rare for the samples of `hot_keys`.
+  HotKeySampler contended_keys{loop.get_time()};
   SpillOptions spill_options;
   // ClusterMap::lost_id_block.
   uint64_t lost_id_block = 0;
