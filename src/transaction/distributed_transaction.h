@@ -68,6 +68,8 @@ class DistributedTransaction : public StatementDriver {
   virtual Task<> withdraw_speculative_increments() = 0;
   // `listener` is called for each BlockedProbeNotice of the current and all later transactions.
   virtual void set_blocked_probe_listener(std::function<void()> listener) = 0;
+  // The same for each deadlock probe that reaches one of them, or a group member.
+  virtual void set_deadlock_probe_listener(std::function<void()> listener) = 0;
 
   // Ends the transaction, also when it throws.
   virtual Task<> commit_transaction() = 0;

@@ -71,6 +71,14 @@ struct CompiledStatement {
     bool can_read_targets = false;
   };
   mutable Authorization authorization{};
+  // The last replacement of this statement after DDL, which the other sessions that have prepared
+  // it can adopt under the conditions of the PlanCache.
+  struct Successor {
+    std::weak_ptr<const CompiledStatement> statement;
+    uint64_t scope_id = 0;
+    uint64_t cache_generation = 0;
+  };
+  mutable Successor successor{};
   // NormalizedStatement::query_id, or 0 until the statement has run.
   mutable uint64_t query_id = 0;
 

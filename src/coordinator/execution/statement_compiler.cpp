@@ -135,6 +135,27 @@ std::shared_ptr<const CompiledStatement> discard_plan(
   return evicted;
 }
 
+// Returns null unless the successor of `old` is valid for `session`, which has resolved `tables`.
+std::shared_ptr<const CompiledStatement> find_successor(const SessionContext& session,
+                                                        const CompiledStatement& old,
+                                                        std::span<const DescriptorPtr> tables) {
+  std::shared_ptr<const CompiledStatement> successor = old.successor.statement.lock();
+  const bool is_valid =
+      successor && old.successor.scope_id == session.catalog.get_scope_id() &&
+      old.successor.cache_generation == session.loop.descriptor_cache.get_generation() &&
+      std::ranges::equal(tables, successor->relations, is_same_version) &&
+      !has_outdated_statistics(*successor);
+  return is_valid ? successor : nullptr;
+}
+
+void replace_plan(const SessionContext& session, PreparedStatement& statement,
+                  std::shared_ptr<const CompiledStatement> compiled) {
+  if (statement.has_fixed_result) check_result_unchanged(*statement.compiled, *compiled);
+  statement.compiled = std::move(compiled);
+  if (statement.analysis_count)
+    statement.analysis_count = session.loop.statistics_cache.get_analysis_count();
+}
+
 }  // namespace
 
 size_t get_uncharged_size(const CompiledStatement& compiled) {
@@ -512,10 +533,21 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
   const bool has_changed_rules =
       rules && old->row_security ? *rules != *old->row_security : rules != old->row_security;
   const bool keeps_literals = !has_analysis_since(statement);
-  if (has_changed_table || has_changed_rules || statement.is_evicted ||
-      (!keeps_literals && !old->literal_enum_types.empty()) || has_outdated_statistics(*old) ||
-      !std::ranges::equal(parameter_types, old->parameter_types, {}, &DataType::get_declared_type,
-                          &DataType::get_declared_type)) {
+  const bool has_same_types =
+      std::ranges::equal(parameter_types, old->parameter_types, {}, &DataType::get_declared_type,
+                         &DataType::get_declared_type);
+  // Nothing but the tables then distinguishes the sessions' new plans.
+  const auto can_share_plan = [&] {
+    return has_changed_table && generation != 0 &&
+           generation == session_.catalog.get_generation() && !rules && !statement.is_evicted &&
+           statement.literal_text.empty() && old->literal_enum_types.empty() && has_same_types &&
+           parameter_types == old->parameter_types;
+  };
+  if (const auto successor = can_share_plan() ? find_successor(session_, *old, tables) : nullptr) {
+    replace_plan(session_, statement, successor);
+  } else if (has_changed_table || has_changed_rules || statement.is_evicted ||
+             (!keeps_literals && !old->literal_enum_types.empty()) ||
+             has_outdated_statistics(*old) || !has_same_types) {
     const auto literal_context = has_changed_table ? nullptr : old->literal_context;
     Task<PreparedStatementPtr> compilation =
         statement.literal_text.empty()
@@ -525,10 +557,11 @@ Task<> StatementCompiler::refresh_statement(PreparedStatement& statement) {
                   keeps_literals ? list_literal_enum_types(*old, tables) : std::vector<TypeId>())
             : compile_text(statement.literal_text);
     const PreparedStatementPtr replanned = co_await compilation;
-    if (statement.has_fixed_result) check_result_unchanged(*old, *replanned->compiled);
-    statement.compiled = replanned->compiled;
-    if (statement.analysis_count)
-      statement.analysis_count = session_.loop.statistics_cache.get_analysis_count();
+    if (can_share_plan() && replanned->compiled->is_cacheable) {
+      old->successor = {replanned->compiled, session_.catalog.get_scope_id(),
+                        session_.loop.descriptor_cache.get_generation()};
+    }
+    replace_plan(session_, statement, replanned->compiled);
   } else if (unchecked_count != session_.catalog.get_unchecked_lookup_count() &&
              !old->has_unchecked_names) {
     // Another search_path has led to the same tables.

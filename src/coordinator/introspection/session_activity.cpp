@@ -7,6 +7,7 @@
 #include "coordinator/introspection/session_activity.pb.h"
 #include "coordinator/schema/access_control/role_directory.h"
 #include "coordinator/schema/catalog/invalidation.h"
+#include "coordinator/schema/locks/queued_lock_request.h"
 #include "coordinator/state/session_context.h"
 #include "sql/parser/normalization.h"
 #include "types/time_zone.h"
@@ -65,6 +66,8 @@ Task<> write_sessions(SessionContext& caller, SystemRows& rows) {
                      {"state", session.state()},
                      {"query", session.query()},
                      {"backend_type", "client backend"}});
+    if (session.has_queue_wait_microseconds())
+      rows.set_fields({{"wait_event_type", "Lock"}, {"wait_event", "relation"}});
     for (const TransactionId id : session.transaction_ids()) {
       if (const auto event = wait_events.find(id); event != wait_events.end())
         rows.set_fields({{"wait_event_type", "Lock"}, {"wait_event", event->second}});
@@ -182,6 +185,12 @@ void SessionActivity::describe_session(Response::Session& description) const {
   if (suspended_transaction_number_ == session_.access_share_locks.get_transaction_number()) {
     for (const RelationId id : suspended_index_ids_) description.add_suspended_index_ids(id);
   }
+  if (const QueuedLockRequest* request = session_.transaction.get_queued_request();
+      request != nullptr && request->is_waiting()) {
+    description.set_queue_wait_microseconds(request->get_wait_duration() / 1us);
+    for (const TransactionId id : request->list_preceding_ids())
+      description.add_preceding_transaction_ids(id);
+  }
   description.set_start_time(start_time_);
   description.set_state_change_time(state_change_time_);
   if (transaction_start_time_) description.set_transaction_start_time(*transaction_start_time_);
@@ -195,6 +204,7 @@ void register_activity_handler(LoopContext& loop) {
       SessionContext& session = activity->get_session();
       if (request.process_id() != 0 && request.process_id() != session.process_id) continue;
       if (request.requires_locks() && session.access_share_locks.get_lock_count() == 0 &&
+          session.transaction.get_queued_request() == nullptr &&
           session.transaction.get_distributed_transaction().list_transaction_ids().empty()) {
         continue;
       }

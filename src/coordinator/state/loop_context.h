@@ -28,9 +28,27 @@ struct CompiledRoutine;
 }
 class CatalogSnapshot;
 class NotificationClient;
+class QueuedLockRequest;
 class ResolvedTimestampTracker;
 class SessionActivity;
 class StatisticsCache;
+
+// See SharedCatalogRead.
+struct RunningCatalogRead {
+  bool has_ended = false;
+  // Empty after an error.
+  std::optional<DescriptorCache::Entry> result;
+  WaitQueue waiters;
+};
+
+// The QueuedLockRequests of a loop for one lock, in arrival order. `sent_requests` is never empty.
+struct LockQueue {
+  // An OID as in LockAnnouncement, and the requested mode.
+  using Key = std::pair<uint32_t, LockMode>;
+
+  std::list<QueuedLockRequest*> sent_requests;
+  std::list<QueuedLockRequest*> waiting_requests;
+};
 
 struct CatalogState {
   // The catalog is known to be set up, with CoordinatorOptions::database as its first database.
@@ -50,6 +68,7 @@ struct CatalogState {
   // By role OID, the bytes that definitions have gained since their total size was last checked.
   absl::flat_hash_map<uint32_t, size_t> unchecked_growth;
   NameScopeRegistry name_scopes;
+  absl::flat_hash_map<CatalogKey, std::shared_ptr<RunningCatalogRead>> running_reads;
   // See definition_lease.h.
   TimePoint lease_expiry_time = TimePoint::min();
   bool is_removing_announcements = false;
@@ -122,6 +141,7 @@ struct LoopContext {
   std::map<uint32_t, std::set<TransactionId>> lock_announcements{};
   // False while `lock_announcements` can lack those that precede this process's start.
   bool has_fetched_lock_announcements = false;
+  std::map<LockQueue::Key, LockQueue> lock_queues{};
   // By shard, an epoch for which wait_for_former_holders has returned.
   std::map<ShardId, Epoch> confirmed_lock_epochs{};
   // When the map first showed each of the dead coordinators as dead.

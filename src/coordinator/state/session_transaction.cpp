@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "coordinator/schema/locks/queued_lock_request.h"
 #include "types/time_zone.h"
 
 namespace tessera {
@@ -64,6 +65,7 @@ SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& setti
       client_(client),
       transaction_(loop.transaction_driver->create_transaction()) {
   transaction_->set_blocked_probe_listener([this] { speculation_.yield_to_probe(); });
+  transaction_->set_deadlock_probe_listener([this] { record_blocked_waiter(); });
 }
 
 uint64_t SessionTransaction::get_required_confirmation_number() const {
@@ -123,8 +125,13 @@ IsolationLevel SessionTransaction::get_isolation_level() const {
 
 void SessionTransaction::begin_statement(bool is_last_statement,
                                          std::optional<IsolationLevel> level) {
-  begin_statement(is_last_statement, level.value_or(get_isolation_level()),
-                  settings_.get_values().lock_timeout);
+  begin_statement(is_last_statement, level.value_or(get_isolation_level()), get_lock_timeout());
+}
+
+Duration SessionTransaction::get_lock_timeout() const {
+  const Duration timeout = settings_.get_values().lock_timeout;
+  if (queued_request_ == nullptr || timeout == Duration::zero()) return timeout;
+  return std::max<Duration>(timeout - queued_request_->get_wait_duration(), 1ms);
 }
 
 void SessionTransaction::begin_statement_without_waits() {
@@ -272,6 +279,7 @@ void SessionTransaction::cancel_statement(SqlError error) {
   if (separate_transaction_) separate_transaction_->cancel_statement(*cancellation_);
   client_.set_interruption(cancellation_.get());
   canceled_.notify_all();
+  wake_session();
 }
 
 Task<> SessionTransaction::sleep_for(Duration duration) {
@@ -285,6 +293,12 @@ Task<> SessionTransaction::wait_on_queue(WaitQueue& queue) {
   constexpr Duration kCancellationPollInterval = 10ms;
   co_await queue.wait_for_notification(loop_.event_loop,
                                        loop_.event_loop.get_time() + kCancellationPollInterval);
+  throw_if_canceled();
+}
+
+Task<> SessionTransaction::wait_for_wakeup(TimePoint deadline) {
+  throw_if_canceled();
+  co_await wakeup_.wait_for_notification(loop_.event_loop, deadline);
   throw_if_canceled();
 }
 

@@ -140,6 +140,20 @@ class SessionTransaction {
   // Returns after a notification of `queue` or a short timeout. Throws if the statement is
   // canceled.
   Task<> wait_on_queue(WaitQueue& queue);
+  // Returns after wake_session or at `deadline`. Throws if the statement is canceled.
+  Task<> wait_for_wakeup(TimePoint deadline);
+  void wake_session() { wakeup_.notify_all(); }
+  // Another transaction waits for a lock of this session, or is about to. Calls wake_session.
+  void record_blocked_waiter() {
+    ++blocked_waiter_count_;
+    wake_session();
+  }
+  [[nodiscard]] uint64_t get_blocked_waiter_count() const { return blocked_waiter_count_; }
+  // The request for a table lock that the statement is waiting for, or null.
+  [[nodiscard]] const QueuedLockRequest* get_queued_request() const { return queued_request_; }
+  void set_queued_request(const QueuedLockRequest* request) { queued_request_ = request; }
+  // Returns lock_timeout, less the time for which that request has waited on the loop.
+  [[nodiscard]] Duration get_lock_timeout() const;
   // Lets other sessions run, and throws if the client statement is canceled by then.
   Task<> yield_thread();
 
@@ -172,6 +186,9 @@ class SessionTransaction {
   mutable std::optional<uint64_t> confirmation_input_number_;
   std::unique_ptr<SqlError> cancellation_;
   WaitQueue canceled_;
+  WaitQueue wakeup_;
+  uint64_t blocked_waiter_count_ = 0;
+  const QueuedLockRequest* queued_request_ = nullptr;
 };
 
 }  // namespace tessera

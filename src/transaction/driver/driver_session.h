@@ -158,8 +158,9 @@ struct DriverSession {
   std::span<const LockToken> lock_tokens;
   // Null until the first abort or group member.
   std::shared_ptr<PendingAborts> pending_aborts;
-  // Can be empty.
+  // Both can be empty.
   std::function<void()> blocked_probe_listener{};
+  std::function<void()> deadlock_probe_listener{};
 
   const std::shared_ptr<PendingAborts>& open_pending_aborts() {
     if (!pending_aborts) pending_aborts = std::make_shared<PendingAborts>();

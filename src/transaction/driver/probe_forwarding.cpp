@@ -27,6 +27,9 @@ bool is_waiting(const DriverSession& session) {
 void forward_deadlock_probe(DriverSession& session, const proto::DeadlockProbe& probe) {
   record_blocked_wait(session, probe);
   forward_to_streams(session, probe);
+  const DriverSession& first_member =
+      session.lock_group ? *session.lock_group->members.front() : session;
+  if (first_member.deadlock_probe_listener) first_member.deadlock_probe_listener();
   if (!session.lock_group || probe.path().empty()) return;
   for (DriverSession* group_member : session.lock_group->members) {
     // The undo of a statement does not release a lock that another member holds.

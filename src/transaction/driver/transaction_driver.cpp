@@ -279,6 +279,10 @@ class DriverTransaction final : public DistributedTransaction {
     session_.blocked_probe_listener = std::move(listener);
   }
 
+  void set_deadlock_probe_listener(std::function<void()> listener) override {
+    session_.deadlock_probe_listener = std::move(listener);
+  }
+
   // All shards withdraw at once. Otherwise two transactions that share two rows would deadlock.
   Task<> withdraw_speculative_increments() override {
     const auto shard_ids = std::exchange(session_.transaction.speculative_shard_ids, {});

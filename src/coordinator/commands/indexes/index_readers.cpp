@@ -41,7 +41,7 @@ Task<> wait_for_index_readers(SessionContext& session, std::vector<RelationId> i
     size_t stalled_count = 0;
     for (const auto* reader : readers) {
       const bool can_wait_for_session = is_reader_itself && reader->state() == "active";
-      if (!can_wait_for_session &&
+      if (!can_wait_for_session && !reader->has_queue_wait_microseconds() &&
           std::ranges::none_of(reader->transaction_ids(),
                                [&](TransactionId id) { return wait_events.contains(id); }))
         continue;

@@ -35,7 +35,14 @@ class ClusterLocks {
       for (const TransactionId id : session.transaction_ids())
         result.process_ids_[id] = session.process_id();
     }
+    result.add_queued_requests();
     co_return result;
+  }
+
+  [[nodiscard]] std::optional<int32_t> find_process_id(const LockRecord& lock) const {
+    const auto queued = queued_process_ids_.find(&lock);
+    return queued != queued_process_ids_.end() ? queued->second
+                                               : find_process_id(lock.transaction_id());
   }
 
   [[nodiscard]] std::optional<int32_t> find_process_id(TransactionId id) const {
@@ -47,7 +54,27 @@ class ClusterLocks {
   proto::SessionActivityResponse coordinators;
 
  private:
+  // A request that waits on its loop has the lock and the blockers of one that it waits behind.
+  void add_queued_requests() {
+    absl::flat_hash_map<TransactionId, const LockRecord*> waits;
+    for (const LockRecord& lock : workers.locks()) {
+      if (lock.has_wait_microseconds()) waits[lock.transaction_id()] = &lock;
+    }
+    for (const auto& session : coordinators.sessions()) {
+      const auto& ids = session.preceding_transaction_ids();
+      const auto id = std::ranges::find_if(
+          ids, [&](TransactionId preceding_id) { return waits.contains(preceding_id); });
+      if (id == ids.end()) continue;
+      LockRecord& lock = *workers.add_locks() = *waits.at(*id);
+      lock.set_transaction_id(session.transaction_ids().empty() ? 0 : session.transaction_ids(0));
+      lock.set_wait_microseconds(session.queue_wait_microseconds());
+      queued_process_ids_[&lock] = session.process_id();
+    }
+  }
+
   absl::flat_hash_map<TransactionId, int32_t> process_ids_;
+  // The keys point into `workers`.
+  absl::flat_hash_map<const LockRecord*, int32_t> queued_process_ids_;
 };
 
 // What a lock is in PostgreSQL's terms.
@@ -137,8 +164,7 @@ class LockRowWriter {
   }
 
   void add_shard_row(const LockRecord& lock, const LockTag& tag) {
-    add_row(tag.type, lock.transaction_id(), locks_.find_process_id(lock.transaction_id()),
-            tag.mode);
+    add_row(tag.type, lock.transaction_id(), locks_.find_process_id(lock), tag.mode);
     if (!lock.has_wait_microseconds()) return;
     rows_.set_fields({{"granted", false},
                       {"waitstart", session_.transaction.get_statement_timestamp() -
@@ -167,7 +193,7 @@ class LockRowWriter {
     // The catalog's own relations have no OID.
     if (oid == 0 && lock.relation_id() < kFirstUserRelationId && !lock.has_wait_microseconds())
       return;
-    const std::optional<int32_t> process_id = locks_.find_process_id(lock.transaction_id());
+    const std::optional<int32_t> process_id = locks_.find_process_id(lock);
     if (!written_locks_
              .emplace(process_id ? *process_id : lock.transaction_id(),
                       oid != 0 ? oid : lock.relation_id(), tag.mode, lock.has_wait_microseconds())
@@ -206,9 +232,10 @@ Task<> write_lock_waits(SessionContext& session, SystemRows& rows) {
                           : Value();
     for (const TransactionId blocking_id : lock.blocking_transaction_ids()) {
       rows.add_values(
-          {lock.transaction_id(), blocking_id, lock.shard_id(),
+          {lock.transaction_id() == 0 ? SystemValue() : lock.transaction_id(), blocking_id,
+           lock.shard_id(),
            Value::from_interval({.microseconds = static_cast<int64_t>(lock.wait_microseconds())}),
-           locks.find_process_id(lock.transaction_id()), locks.find_process_id(blocking_id),
+           locks.find_process_id(lock), locks.find_process_id(blocking_id),
            oid == 0 ? SystemValue() : oid, key});
     }
   }
@@ -222,7 +249,7 @@ Task<Value> find_blocking_process_ids(SessionContext& caller, int32_t process_id
     const auto locks = co_await ClusterLocks::fetch_locks(caller.loop, /*includes_granted=*/false);
     cache = {.statement_number = caller.transaction.get_statement_number()};
     for (const LockRecord& lock : locks.workers.locks()) {
-      const std::optional<int32_t> waiter = locks.find_process_id(lock.transaction_id());
+      const std::optional<int32_t> waiter = locks.find_process_id(lock);
       if (!waiter) continue;
       for (const TransactionId id : lock.blocking_transaction_ids())
         cache.blocking_process_ids[*waiter].push_back(locks.find_process_id(id).value_or(0));

@@ -10,6 +10,7 @@
 #include "coordinator/schema/catalog/definition_log.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
+#include "coordinator/schema/catalog/shared_catalog_read.h"
 #include "coordinator/schema/locks/access_share_locks.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/state/undo_scope.h"
@@ -151,7 +152,8 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
     if (needs_confirmation(key, cache.find_entry(key)))
       co_await confirm_definition_lease(loop_, transaction_);
   }
-  const TimePoint now = loop_.event_loop.get_time();
+  TimePoint now = loop_.event_loop.get_time();
+  std::optional<SharedCatalogRead> shared_read;
   if (source == Source::kCache) {
     min_read_time = std::max(min_read_time, table_locks_.get_min_read_time());
     const auto find_usable_entry = [&]() -> const DescriptorCache::Entry* {
@@ -168,6 +170,10 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
     cache.import_entry(key);
     if (const auto* cached = find_usable_entry()) co_return cached->descriptor;
+    shared_read.emplace(loop_, key);
+    if (const auto entry = co_await shared_read->wait_for_result(transaction_, find_usable_entry))
+      co_return entry->descriptor;
+    now = loop_.event_loop.get_time();
   }
   co_await initialize_catalog();
   if (source == Source::kCache) co_await renew_definition_lease(loop_, transaction_);
@@ -192,31 +198,44 @@ Task<DescriptorPtr> CatalogStore::find_entry(CatalogKey key, Source source,
                                      .expiry_time = expiry_time};
   cache.store_entry(key, entry, generation);
   cache.export_entry(key, entry, shared_generation);
+  if (shared_read) shared_read->set_result(entry);
   co_return descriptor;
 }
 
 Task<std::vector<DescriptorPtr>> CatalogStore::list_overloads(CatalogKey key, Source source) {
   DescriptorCache& cache = loop_.descriptor_cache;
   if (source == Source::kCache) co_await confirm_definition_lease(loop_, transaction_);
-  const TimePoint now = loop_.event_loop.get_time();
+  TimePoint now = loop_.event_loop.get_time();
+  const auto find_usable_entry = [&]() -> const DescriptorCache::Entry* {
+    const DescriptorCache::Entry* cached = cache.find_entry(key);
+    return cached != nullptr && cached->read_time >= table_locks_.get_min_read_time() &&
+                   (is_leased(loop_, *cached, now) || are_routines_confirmed(loop_))
+               ? cached
+               : nullptr;
+  };
   std::vector<uint32_t> oids;
-  if (const auto* cached = cache.find_entry(key);
-      source == Source::kCache && cached != nullptr &&
-      cached->read_time >= table_locks_.get_min_read_time() &&
-      (is_leased(loop_, *cached, now) || are_routines_confirmed(loop_))) {
+  if (const auto* cached = source == Source::kCache ? find_usable_entry() : nullptr) {
     oids = cached->overload_oids;
   } else {
-    co_await initialize_catalog();
-    if (source == Source::kCache) co_await renew_definition_lease(loop_, transaction_);
-    const TimePoint expiry_time = loop_.catalog_state.lease_expiry_time;
-    const uint64_t generation = cache.get_generation();
-    Row parameters = make_key_parameters(key);
-    parameters.pop_back();
-    const std::vector<Row> rows = co_await transaction_.read_rows_separately(
-        loop_.catalog_plans.select_overloads, std::move(parameters));
-    for (const Row& row : rows) oids.push_back(row[0].get_integer());
-    cache.store_entry(key, {.read_time = now, .overload_oids = oids, .expiry_time = expiry_time},
-                      generation);
+    SharedCatalogRead shared_read(loop_, key);
+    std::optional<DescriptorCache::Entry> entry;
+    if (source == Source::kCache)
+      entry = co_await shared_read.wait_for_result(transaction_, find_usable_entry);
+    if (!entry) {
+      now = loop_.event_loop.get_time();
+      co_await initialize_catalog();
+      if (source == Source::kCache) co_await renew_definition_lease(loop_, transaction_);
+      entry = {.read_time = now, .expiry_time = loop_.catalog_state.lease_expiry_time};
+      const uint64_t generation = cache.get_generation();
+      Row parameters = make_key_parameters(key);
+      parameters.pop_back();
+      const std::vector<Row> rows = co_await transaction_.read_rows_separately(
+          loop_.catalog_plans.select_overloads, std::move(parameters));
+      for (const Row& row : rows) entry->overload_oids.push_back(row[0].get_integer());
+      cache.store_entry(key, *entry, generation);
+      shared_read.set_result(*entry);
+    }
+    oids = std::move(entry->overload_oids);
   }
   const auto has_name = [&](const DescriptorPtr& entry) {
     return entry && entry->kind == RelationKind::kRoutine && entry->name == key.name &&

@@ -6,6 +6,7 @@
 #include "coordinator/routines/advisory_locks.h"
 #include "coordinator/schema/catalog/lost_invalidations.h"
 #include "coordinator/schema/locks/lock_announcements.h"
+#include "coordinator/schema/locks/queued_lock_request.h"
 
 namespace tessera {
 namespace {
@@ -63,17 +64,29 @@ Task<bool> AccessShareLocks::request_lock(const RelationDescriptor& table,
                      table.name);
     }
   }
-  if (try_lock_table(table)) co_return true;
-  // Only a started transaction can be canceled. nextval calls this within a running statement.
-  if (!transaction_.has_started()) transaction_.begin_statement();
-  transaction_.throw_if_canceled();
-  const bool can_wait = is_announced_by_other(table.get_root_oid());
-  Holder holder =
-      co_await acquire_shared_lock(table.get_root_oid(), settings_.get_values().lock_timeout,
-                                   wait_policy == LockWaitPolicy::kWait);
-  if (!holder) co_return false;
-  add_lock(table, std::make_shared<Holder>(std::move(holder)));
-  if (can_wait || is_announced_by_other(table.get_root_oid())) record_wait();
+  const uint32_t table_oid = table.get_root_oid();
+  const bool waits = wait_policy == LockWaitPolicy::kWait;
+  while (!try_lock_table(table)) {
+    // Only a started transaction can be canceled. nextval calls this within a running statement.
+    if (!transaction_.has_started()) transaction_.begin_statement();
+    transaction_.throw_if_canceled();
+    const bool can_wait = is_announced_by_other(table_oid);
+    QueuedLockRequest request(loop_, transaction_, table_oid, LockMode::kAccessShare,
+                              /*skips_queue=*/!waits || !can_wait_on_loop());
+    const auto acquire_lock = [&] {
+      return acquire_shared_lock(table_oid, transaction_.get_lock_timeout(), waits);
+    };
+    std::optional<Holder> holder = co_await request.run_request<Holder>(acquire_lock);
+    if (!holder) {
+      // The cache is current, but the caller must resolve its names again.
+      ++wait_count_;
+      continue;
+    }
+    if (!*holder) co_return false;
+    add_lock(table, std::make_shared<Holder>(std::move(*holder)));
+    if (can_wait || is_announced_by_other(table_oid)) record_wait();
+    break;
+  }
   co_return true;
 }
 
@@ -208,6 +221,7 @@ Task<> AccessShareLocks::transfer_lock(uint32_t table_oid, Duration lock_timeout
   if (!lock->holder) lock->holder = std::make_shared<Holder>();
   const std::shared_ptr<Holder> holder = lock->holder;
   if (*holder) co_return;
+  transaction_.record_blocked_waiter();
   Holder new_holder = co_await acquire_shared_lock(table_oid, lock_timeout, /*waits=*/true);
   if (!*holder) *holder = std::move(new_holder);
 }

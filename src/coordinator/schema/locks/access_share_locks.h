@@ -18,7 +18,8 @@ namespace tessera {
 //
 // A lock is normally just an entry here: the fast path. A locker first announces itself to every
 // coordinator loop (lock_announcements.h), which transfers these entries to the table's advisory
-// lock, in shared mode. It then takes that lock exclusively.
+// lock, in shared mode. It then takes that lock exclusively. Later statements request the shared
+// lock, or wait on their loop for the end of the announcement: see QueuedLockRequest.
 //
 // Invariant: from a loop's acknowledgment until the announcing transaction ends, each of the loop's
 // sessions that uses the table holds its advisory lock, or fails before it returns rows or commits.
@@ -62,6 +63,11 @@ class AccessShareLocks {
   }
   // Whether another transaction can hold or request a lock on the table that blocks statements.
   [[nodiscard]] bool is_announced_by_other(uint32_t table_oid) const;
+  // Whether a request for an announced lock can wait on the loop. The transaction could otherwise
+  // hold that lock, overtake its queue, or be awaited by a locker that sends no deadlock probes.
+  [[nodiscard]] bool can_wait_on_loop() const {
+    return announcements_.empty() && !overtakes_ && !has_transferred_lock();
+  }
   // The transaction may have waited for a commit whose invalidation has yet to arrive.
   void record_wait();
   [[nodiscard]] bool has_waited() const { return min_read_time_ != TimePoint::min(); }
@@ -98,6 +104,7 @@ class AccessShareLocks {
   // Ends a Parse message. Its locks then belong to the first statement that uses them.
   void defer_statement_locks();
   [[nodiscard]] uint32_t get_table_oid(size_t index) const { return locks_[index].table_oid; }
+  [[nodiscard]] bool is_on_fast_path(size_t index) const { return !locks_[index].holder; }
   [[nodiscard]] bool has_transferred_lock(size_t first_index = 0) const {
     return std::ranges::any_of(locks_ | std::views::drop(first_index),
                                [](const TableLock& lock) { return lock.holder != nullptr; });

@@ -7,6 +7,7 @@
 #include "coordinator/schema/catalog/definition_lease.h"
 #include "coordinator/schema/catalog/invalidation.h"
 #include "coordinator/schema/locks/lock_announcements.pb.h"
+#include "coordinator/schema/locks/queued_lock_request.h"
 #include "coordinator/schema/locks/target_locks.h"
 #include "coordinator/state/session_context.h"
 #include "runtime/task_group.h"
@@ -22,6 +23,10 @@ constexpr Duration kFirstPollInterval = 20ms;
 constexpr Duration kMaxPollInterval = 1s;
 // A poll can see a commit before its withdrawal has arrived.
 constexpr Duration kWithdrawalTimeout = 500ms;
+// See wait_for_short_readers.
+constexpr Duration kReaderPollInterval = 2ms;
+constexpr Duration kReaderStallTimeout = 100ms;
+constexpr Duration kReaderTimeout = 500ms;
 
 template <typename Request>
 Request encode_announcement(const LockAnnouncement& announcement) {
@@ -49,6 +54,7 @@ void erase_announcement(LoopContext& loop, const LockAnnouncement& announcement)
     table->second.erase(announcement.transaction_id);
     if (table->second.empty()) loop.lock_announcements.erase(table);
   }
+  QueuedLockRequest::release_waiters(loop);
 }
 
 Task<TransactionStatus> poll_transaction_status(LoopContext& loop, TransactionId id) {
@@ -118,6 +124,35 @@ bool has_committing_reader(const LoopContext& loop, std::span<const uint32_t> so
   return false;
 }
 
+size_t count_fast_path_locks(const LoopContext& loop, std::span<const uint32_t> sorted_table_oids) {
+  size_t lock_count = 0;
+  for (SessionActivity* activity : loop.sessions) {
+    const AccessShareLocks& locks = activity->get_session().access_share_locks;
+    for (size_t index = 0; index < locks.get_lock_count(); ++index) {
+      if (locks.is_on_fast_path(index) &&
+          std::ranges::binary_search(sorted_table_oids, locks.get_table_oid(index)))
+        ++lock_count;
+    }
+  }
+  return lock_count;
+}
+
+// Most transactions on a busy table end within a few round trips, and a transfer of their locks
+// would only load the lock's shard. Returns once few are left, or they have stopped ending. The
+// tables of `announcement` are sorted.
+Task<> wait_for_short_readers(LoopContext& loop, const LockAnnouncement& announcement) {
+  const TimePoint deadline = loop.event_loop.get_time() + kReaderTimeout;
+  TimePoint stall_deadline = deadline;
+  for (size_t previous_count = SIZE_MAX; is_announced(loop, announcement);) {
+    const size_t lock_count = count_fast_path_locks(loop, announcement.table_oids);
+    const TimePoint now = loop.event_loop.get_time();
+    if (lock_count < std::exchange(previous_count, lock_count))
+      stall_deadline = std::min(deadline, now + kReaderStallTimeout);
+    if (lock_count <= QueuedLockRequest::kMaxSentCount || now >= stall_deadline) break;
+    co_await loop.event_loop.sleep_for(kReaderPollInterval);
+  }
+}
+
 bool is_announcer(SessionContext& session, const LockAnnouncement& announcement) {
   return std::ranges::count(
              session.transaction.get_distributed_transaction().list_transaction_ids(),
@@ -127,6 +162,7 @@ bool is_announcer(SessionContext& session, const LockAnnouncement& announcement)
 Task<> transfer_locks(LoopContext& loop, LockAnnouncement announcement, RpcCaller caller) {
   std::vector<uint32_t>& table_oids = announcement.table_oids;
   std::ranges::sort(table_oids);
+  co_await wait_for_short_readers(loop, announcement);
   proto::AnnounceLockResponse response;
   TaskGroup transfers(loop.event_loop);
   for (SessionActivity* activity : loop.sessions) {

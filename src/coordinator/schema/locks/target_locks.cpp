@@ -2,6 +2,7 @@
 
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/table_locks.h"
+#include "coordinator/schema/locks/queued_lock_request.h"
 #include "coordinator/state/session_context.h"
 #include "runtime/task_group.h"
 
@@ -34,6 +35,21 @@ Task<> transfer_target(std::unique_ptr<DistributedTransaction> holder, AdvisoryL
                        std::shared_ptr<Holders> holders) {
   co_await request_advisory_lock(*holder, id, /*waits=*/true);
   holders->push_back(std::move(holder));
+}
+
+// Waits until the shards grant `mode`, and releases it. Returns false if `table` is stale.
+Task<bool> try_lock_briefly(SessionContext& session, const RelationDescriptor& table,
+                            LockMode mode) {
+  const auto holder = create_holder(session, session.transaction.get_lock_timeout());
+  try {
+    const auto stream = holder->start_request(make_lock_request(session, table, {mode}));
+    std::string batch;
+    co_await stream->read_batch(batch);
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::kStalePlan) throw;
+    co_return false;
+  }
+  co_return true;
 }
 
 // `use` is not a plain read. The uses below a view have the mode of the view's use.
@@ -90,7 +106,15 @@ Task<bool> TargetLocks::lock_relations(std::span<const DescriptorPtr> relations,
   // As in PostgreSQL, the transaction's snapshot precedes the wait.
   co_await session_.transaction.fix_snapshot();
   const LockMode mode = get_target_mode(*use, uses);
-  const bool is_locked = co_await try_lock_first_shard(session_, table, mode, earlier_lock_count_);
+  QueuedLockRequest request(
+      session_.loop, session_.transaction, make_writer_oid(table.get_root_oid()), mode,
+      /*skips_queue=*/locks_all_ || !is_announced || !access_share_locks.can_wait_on_loop());
+  const auto lock_shard = [&] {
+    return try_lock_first_shard(session_, table, mode, earlier_lock_count_);
+  };
+  const std::optional<bool> result = co_await request.run_request<bool>(lock_shard);
+  if (!result) co_return false;
+  const bool is_locked = *result;
   if (!is_locked && ++failure_count_ == kMaxFailureCount)
     throw make_changing_table_error(table.name);
   if (is_locked) targets_.push_back({table.get_root_oid(), mode, /*is_locked=*/true});
@@ -110,14 +134,11 @@ Task<bool> TargetLocks::wait_for_targets(std::span<const RelationUse> uses) {
   co_await session_.transaction.fix_snapshot();
   session_.access_share_locks.release_locks(earlier_lock_count_);
   const LockMode mode = get_target_mode(*use, uses);
-  const auto holder = create_holder(session_, session_.settings.get_values().lock_timeout);
-  try {
-    const auto stream = holder->start_request(make_lock_request(session_, *use->relation, {mode}));
-    std::string batch;
-    co_await stream->read_batch(batch);
-  } catch (const SqlError& error) {
-    if (error.sqlstate != SqlState::kStalePlan) throw;
-  }
+  QueuedLockRequest request(
+      session_.loop, session_.transaction, make_writer_oid(use->relation->get_root_oid()), mode,
+      /*skips_queue=*/locks_all_ || !session_.access_share_locks.can_wait_on_loop());
+  const auto lock_shards = [&] { return try_lock_briefly(session_, *use->relation, mode); };
+  if (!(co_await request.run_request<bool>(lock_shards)).has_value()) co_return false;
   targets_.push_back({use->relation->get_root_oid(), mode, /*is_locked=*/true});
   session_.access_share_locks.record_wait();
   co_return false;
