@@ -13,6 +13,7 @@ enum class ExclusiveReason : uint8_t {
   kIsolationLevel,
   kSavepoint,
   kOrderDependence,
+  kStatementForm,
   // A worker decides these.
   kValue,
   kMemory,

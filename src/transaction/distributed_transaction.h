@@ -58,11 +58,12 @@ class DistributedTransaction : public StatementDriver {
   // id. Each later write has that number, by which change feeds find the definitions of its time.
   virtual uint32_t count_definition_change() = 0;
 
-  // Lets the current statement increment its row speculatively. It requires READ COMMITTED, and
-  // that there is no savepoint.
-  virtual void allow_speculation() = 0;
-  // Returns the number of statements that have made a speculative increment.
+  // Whether the current statement may make speculative increments, which requires READ COMMITTED.
+  virtual void allow_speculation(bool is_allowed) = 0;
+  // Returns the number of responses that have reported a speculative increment.
   [[nodiscard]] virtual size_t count_speculative_increments() const = 0;
+  // Precedes a rollback that leaves only the first `kept_count` of them.
+  virtual void discard_speculative_increments(size_t kept_count) = 0;
   // Removes those increments, after locking the row of the first one exclusively. It is a statement
   // of its own. The caller must then run those statements again, or abort.
   virtual Task<> withdraw_speculative_increments() = 0;

@@ -27,8 +27,8 @@ struct StatementOptions {
   // The transaction commits sequentially if this is false for any of its statements.
   bool allows_parallel_commit = true;
   bool allows_clock_snapshots = false;
-  // After a deadlock, the transaction runs again and its client gets no error.
-  bool has_hidden_increments = false;
+  // After a deadlock, a transaction with speculative increments runs again without an error.
+  bool hides_increments = false;
   // For such a rerun, the wall time that ranks it in deadlocks. Otherwise 0.
   Timestamp first_run_time = 0;
 };

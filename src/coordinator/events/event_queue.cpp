@@ -30,6 +30,13 @@ class EventQueue {
         co_await UniqueKeyVerifier(session_).verify_keys(keys);
       }
     }
+    // Only the check of a referencing row locks all that its result depends on.
+    if (!events.deferrable_keys.empty() ||
+        std::ranges::any_of(events.reference_changes, [](const ReferenceChange& change) {
+          return change.kind != ReferenceChange::Kind::kReferencingWrite;
+        })) {
+      session_.statement->is_within_order_dependent_plan = true;
+    }
     if (is_cascade) {
       events.can_be_outdated = true;
       co_await limit_memory(events);
@@ -90,7 +97,11 @@ Task<> run_or_queue_events(SessionContext& session, StatementEvents events) {
   if (EventQueue* outer_queue = session.statement->event_queue)
     co_return co_await outer_queue->add_events(std::move(events), /*is_cascade=*/true);
   EventQueue queue(session);
+  // The plan has ended, so only its events can depend on the increments of its AFTER triggers.
+  const bool is_order_dependent = session.statement->is_within_order_dependent_plan;
   const NestedStatementScope scope(session, StatementCaller::kPlan);
+  session.statement->is_within_order_dependent_plan = is_order_dependent;
+  session.statement->allows_nested_increments = true;
   session.statement->event_queue = &queue;
   co_await queue.add_events(std::move(events), /*is_cascade=*/false);
   co_await queue.run_events();

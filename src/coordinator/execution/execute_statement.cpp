@@ -133,6 +133,7 @@ class PortalRun {
   ~PortalRun() {
     session_.statement->portal_names = nullptr;
     session_.statement->plan = nullptr;
+    session_.statement->allows_nested_increments = level_allows_nested_increments_;
     if (can_precede_savepoint_) session_.advisory_locks.set_portal_number(std::nullopt);
   }
 
@@ -179,14 +180,10 @@ class PortalRun {
     session_.statement->portal_names = portal_.names.get();
     sink.start_attempt(get_compiled());
     if (declared_) check_cursor_relations(*declared_, get_compiled());
-    // A routine can open a savepoint at any time, which takes a rerun.
-    const bool allows_increments =
-        session_.statement->depth == 0 ||
-        (speculation_.is_non_interactive() && !session_.statement->is_within_order_dependent_plan);
-    is_locked_write_ = starts_plan_ && is_user_statement() && allows_increments &&
-                       portal_.statistics == nullptr && portal_.continued_command_id == 0 &&
-                       plan != nullptr &&
-                       plan->speculation.role != SpeculationRole::kOrderDependent;
+    is_ordinary_plan_ = plan != nullptr && is_user_statement() && portal_.statistics == nullptr &&
+                        portal_.continued_command_id == 0;
+    session_.statement->allows_nested_increments =
+        is_ordinary_plan_ && plan->speculation.allows_nested_increments;
   }
 
   [[nodiscard]] bool reads_dumped_table() const {
@@ -197,8 +194,12 @@ class PortalRun {
 
   [[nodiscard]] bool depends_on_increment_order() const {
     // The portal of a CALL only returns the output parameters.
-    return (!is_locked_write_ || speculation_.has_unmatched_write()) && is_user_statement() &&
-           speculation_.has_candidates() && !get_compiled().call;
+    if (!is_user_statement() || !speculation_.has_window() || get_compiled().call) return false;
+    if (!is_ordinary_plan_) return true;
+    const SpeculationTraits& traits = get_compiled().plan->speculation;
+    if (starts_plan_) return !speculation_.allows_plan(traits);
+    return !traits.allows_nested_increments ||
+           !speculation_.allows_plan({.role = SpeculationRole::kCompound});
   }
 
   // The first query fixes the transaction's snapshot even if it reads no shard.
@@ -241,9 +242,8 @@ class PortalRun {
     nextval_count_ = session_.sequence_values.nextval_count;
     const std::shared_ptr<const StatementPlan>& plan = get_compiled().plan;
     allows_speculation_ =
-        is_locked_write_ &&
-        speculation_.try_speculate(*plan, /*is_nested=*/session_.statement->depth > 0,
-                                   options_.is_last_statement);
+        starts_plan_ && is_ordinary_plan_ &&
+        speculation_.try_speculate(*plan, *session_.statement, options_.is_last_statement);
     if (const SystemStatement* statement = options_.system_statement) {
       const StatementSnapshot earlier_snapshot{transaction_.get_statement_snapshot().timestamp,
                                                statement->command_id.value_or(0)};
@@ -253,7 +253,7 @@ class PortalRun {
     } else if (starts_plan_) {
       start_execution(session_, portal_,
                       options_.is_last_statement && speculation_.allows_commit_in_statement(*plan));
-      if (allows_speculation_) transaction_.allow_speculation();
+      if (allows_speculation_) transaction_.allow_speculation(true);
       newer_relations_.hide_table_rows(session_.transaction);
     } else if (portal_.snapshot || (plan && plan->has_session_calls)) {
       // Its requests must not have the options of the session's last statement.
@@ -277,13 +277,17 @@ class PortalRun {
   }
 
   void record_results(const RowBatch& batch) {
-    if (allows_speculation_)
+    if (allows_speculation_ && get_compiled().plan->speculation.is_single_increment)
       speculation_.record_results(get_compiled().plan, portal_.parameters, batch);
   }
 
   // Returns false for a write that has matched no row, and needs the exclusive locks at once.
   bool try_record_locked_write() {
-    if (!is_locked_write_) return true;
+    if (!starts_plan_ || !is_ordinary_plan_) return true;
+    // A compound plan reports each of its writes.
+    if (const SpeculationRole role = get_compiled().plan->speculation.role;
+        role != SpeculationRole::kLockedWrite && role != SpeculationRole::kIncrement)
+      return true;
     if (portal_.execution->get_affected_row_count() == 0)
       return speculation_.try_defer_unmatched_write();
     speculation_.record_locked_write(*get_compiled().plan,
@@ -347,8 +351,10 @@ class PortalRun {
   bool keeps_names_;
   const bool can_precede_savepoint_;
   NewerRelations newer_relations_;
+  const bool level_allows_nested_increments_ = session_.statement->allows_nested_increments;
   // The rest describes the current attempt.
-  bool is_locked_write_ = false;
+  // The traits of the plan apply: it is a user's, and runs without EXPLAIN ANALYZE.
+  bool is_ordinary_plan_ = false;
   bool allows_speculation_ = false;
   uint64_t nextval_count_ = 0;
 };

@@ -30,6 +30,7 @@ void StatementAttempts::begin_attempt() {
       session_.statement->is_within_plan ? driver.get_savepoint_id() : driver.begin_attempt();
   if (!keeps_locks_) savepoint_id_ = savepoint_id;
   irreversible_call_count_ = session_.get_irreversible_call_count();
+  increment_count_ = session_.transaction.get_speculation().count_increments();
   const StatementPlan& plan = *portal_.statement->compiled->plan;
   if (checkpoint_) {
     checkpoint_->restore_session();
@@ -44,10 +45,6 @@ void StatementAttempts::begin_attempt() {
 bool StatementAttempts::is_retryable(const SqlError& error) const {
   const TransactionSpeculation& speculation = session_.transaction.get_speculation();
   if (speculation.has_failed_revalidation()) return false;
-  // An undo does not withdraw the increments of a function.
-  if (const auto& plan = portal_.statement->compiled->plan;
-      speculation.has_increments() && plan && plan->has_user_calls)
-    return false;
   if (error.cause == ErrorCause::kChangedRow)
     return !portal_.snapshot && !portal_.argument_snapshot && !speculation.has_increments();
   if (error.sqlstate == SqlState::kDeadlockDetected) return !session_.statement->is_within_plan;
@@ -69,6 +66,8 @@ Task<> StatementAttempts::undo_attempt(const SqlError& error, bool has_returned_
   const UndoReason reason = get_undo_reason(error);
   StatementDriver& driver = session_.transaction.get_distributed_transaction();
   TransactionSpeculation& speculation = session_.transaction.get_speculation();
+  if (speculation.has_hidden_increments() && speculation.count_increments() != increment_count_)
+    speculation.rerun_after_conflict();
   if (has_visible_effect || !try_count_failure(error) ||
       !co_await driver.try_undo_statement(savepoint_id_, reason)) {
     throw SqlError(error);

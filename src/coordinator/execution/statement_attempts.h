@@ -39,6 +39,7 @@ class StatementAttempts {
   bool keeps_locks_ = false;
   // At the start of the current attempt.
   uint64_t irreversible_call_count_ = 0;
+  size_t increment_count_ = 0;
   // Empty for a plan that cannot change the session.
   std::optional<SessionCheckpoint> checkpoint_;
   // Covers the statements of the plan's triggers and functions.

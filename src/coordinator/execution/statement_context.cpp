@@ -42,8 +42,7 @@ NestedStatementScope::NestedStatementScope(SessionContext& session, StatementCal
   }
   context_.is_within_order_dependent_plan =
       outer_context_->is_within_order_dependent_plan ||
-      (caller == StatementCaller::kPlan &&
-       (outer_context_->plan == nullptr || !outer_context_->plan->speculation.is_function_call));
+      (caller == StatementCaller::kPlan && !outer_context_->allows_nested_increments);
   session.statement = &context_;
 }
 

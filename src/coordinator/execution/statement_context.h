@@ -28,8 +28,10 @@ struct StatementContext {
   // An outer level has a locking plan that has not ended. Only the undo of that plan can resolve
   // a deadlock, because the cycle can go through its locks.
   bool is_within_plan = false;
-  // Such a plan can need the exclusive locks of the rows that this level increments.
+  // An outer level can still need the exclusive locks of the rows that this level increments.
   bool is_within_order_dependent_plan = false;
+  // As in SpeculationTraits, for the plan, the expression or the events that this level runs.
+  bool allows_nested_increments = false;
   // Whether the running statement reads or writes a stored table.
   bool uses_tables = false;
   // That of the running statement, if execute_statement runs it.

@@ -18,5 +18,7 @@ std::optional<Value> try_call_session_function(SessionContext& session,
                                                std::span<const Value> arguments);
 // Whether a statement that has called `function` may be undone and run again.
 bool is_repeatable_function(const SessionFunction& function);
+// False if the result of the built-in `function` does not depend on when other sessions have run.
+bool can_observe_other_sessions(const SessionFunction& function);
 
 }  // namespace tessera

@@ -10,6 +10,7 @@
 #include "coordinator/execution/client_error.h"
 #include "coordinator/execution/execute_statement.h"
 #include "coordinator/execution/speculation/command_speculation.h"
+#include "coordinator/routines/sequences/sequence_functions.h"
 #include "coordinator/execution/statement_locks.h"
 #include "coordinator/logical/replication_session.h"
 #include "coordinator/routines/sequences/uncommitted_states.h"
@@ -213,8 +214,7 @@ class SqlSession final : public Session {
   Task<> wait_before_rerun() override {
     const absl::Cleanup restore_interruption = [this] { interrupt_if_terminating(); };
     const SessionTransaction::StatementScope scope(context_.transaction);
-    co_await wait_for_releases();
-    context_.transaction.throw_if_canceled();
+    co_await context_.transaction.wait_before_rerun();
   }
   [[nodiscard]] bool is_termination(const SqlError& error) const override {
     return termination_error_ && termination_error_->sqlstate == error.sqlstate;
@@ -337,9 +337,6 @@ class SqlSession final : public Session {
   GroupExecutions group_executions_;
   // This many further statements of a pipeline run alone, because their group has not succeeded.
   size_t ungrouped_count_ = 0;
-  // The state of currval and lastval before the current cycle.
-  std::map<uint32_t, int64_t> initial_sequence_values_;
-  uint32_t initial_sequence_oid_ = 0;
   TimerId idle_timer_id_ = 0;
   // No message has arrived since ReadyForQuery.
   bool is_idle_ = false;
@@ -847,20 +844,17 @@ Task<> SqlSession::commit_pipeline() {
 bool SqlSession::try_undo_cycle(const SqlError& error) {
   TransactionSpeculation& speculation = context_.transaction.get_speculation();
   if (termination_error_ || !speculation.allows_rerun(error)) return false;
-  get_counter("speculation_reruns_total", "Runs that followed an aborted speculation.").Increment();
   group_executions_.clear();
   ungrouped_count_ = 0;
   speculation.begin_rerun(error, [this] { block_.abort_transaction(/*keeps_modes=*/false); });
-  context_.sequence_values.current_values = initial_sequence_values_;
-  context_.sequence_values.last_oid = initial_sequence_oid_;
+  undo_sequence_calls(context_);
   return true;
 }
 
 BlockStatus SqlSession::enter_idle_state() {
   if (block_.get_status() == BlockStatus::kIdle) {
     context_.transaction.get_speculation().begin_non_interactive();
-    initial_sequence_values_ = context_.sequence_values.current_values;
-    initial_sequence_oid_ = context_.sequence_values.last_oid;
+    mark_sequence_values(context_);
   } else if (context_.transaction.has_started() && context_.cursors.is_empty() &&
              !portals_.has_open_query()) {
     context_.transaction.get_distributed_transaction().release_statement_snapshots();

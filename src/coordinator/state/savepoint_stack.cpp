@@ -3,7 +3,9 @@
 namespace tessera {
 
 void SavepointStack::create_savepoint(std::string name) {
-  session_.transaction.get_speculation().require_interactive();
+  TransactionSpeculation& speculation = session_.transaction.get_speculation();
+  // Only the subtransaction of a routine has no name. No error leaves it open for the client.
+  if (!name.empty()) speculation.require_interactive();
   constexpr size_t kCatalogMarkSize = 80;
   const Savepoint* outer = is_empty() ? nullptr : &savepoints_.back();
   size_t byte_count =
@@ -25,6 +27,7 @@ void SavepointStack::create_savepoint(std::string name) {
        .deferred_events = session_.deferred_events.create_mark(),
        .notification_command_count = session_.notifications.get_command_count(),
        .access_share_lock_count = session_.access_share_locks.get_lock_count(),
+       .has_speculation_window = speculation.has_window(),
        .total_byte_count = byte_count});
   truncate_stack(savepoints_.size());
 }
@@ -42,6 +45,7 @@ Task<> SavepointStack::roll_back_to_savepoint(std::string_view name) {
   try {
     // An error has started a rollback already, possibly to a later savepoint.
     co_await transaction.finish_rollback();
+    session_.transaction.get_speculation().record_handled_error(savepoints_.back().has_speculation_window);
     start_rollback();
     co_await transaction.finish_rollback();
   } catch (const SqlError&) {

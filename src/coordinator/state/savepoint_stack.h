@@ -42,6 +42,7 @@ class SavepointStack {
     DeferredEvents::Mark deferred_events;
     size_t notification_command_count = 0;
     size_t access_share_lock_count = 0;
+    bool has_speculation_window = false;
     // The memory of this savepoint and all outer ones.
     size_t total_byte_count = 0;
   };

@@ -42,11 +42,23 @@ BindingContext SessionContext::create_binding_context(
           .default_collation = catalog.get_default_collation()};
 }
 
+void SessionContext::record_builtin_call(const SessionFunction& function,
+                                         std::span<const Value> arguments) {
+  if (TransactionSpeculation& speculation = transaction.get_speculation();
+      speculation.has_window() && can_observe_other_sessions(function))
+    speculation.record_order_dependence();
+  if (call_listener) call_listener(function, arguments);
+}
+
+void SessionContext::record_write(const StatementPlan& plan, bool is_increment, bool is_locked) {
+  transaction.get_speculation().record_compound_write(plan, is_increment, is_locked);
+}
+
 Task<Value> SessionContext::call_function(const SessionFunction& function,
                                           std::span<const Value> arguments) {
   if (const UserFunction* user_function = find_user_function(function))
     return call_user_function(*this, *user_function, arguments);
-  if (call_listener) call_listener(function, arguments);
+  record_builtin_call(function, arguments);
   if (!is_repeatable_function(function)) {
     transaction.get_speculation().require_interactive();
     ++irreversible_call_count_;
@@ -100,7 +112,7 @@ void SessionContext::update_format_context(FormatContext& context) const {
 std::optional<Value> SessionContext::try_call_function(const SessionFunction& function,
                                                        std::span<const Value> arguments) {
   if (find_user_function(function) != nullptr) return std::nullopt;
-  if (call_listener) call_listener(function, arguments);
+  record_builtin_call(function, arguments);
   return try_call_session_function(*this, function, arguments);
 }
 

@@ -109,9 +109,12 @@ struct SessionContext final : SessionServices {
   [[nodiscard]] std::optional<int64_t> find_copy_ordinal(size_t skipped_count) const override {
     return copy_ordinals != nullptr ? copy_ordinals->find_ordinal(skipped_count) : std::nullopt;
   }
+  void record_write(const StatementPlan& plan, bool is_increment, bool is_locked) override;
   Task<> run_statement_events(StatementEvents events) override;
   Task<std::vector<size_t>> find_excluded_rows(DescriptorPtr table, uint32_t position,
                                                std::string operations) override;
+
+  void record_builtin_call(const SessionFunction& function, std::span<const Value> arguments);
 
   StatementContext client_statement_;
   uint64_t irreversible_call_count_ = 0;

@@ -52,9 +52,7 @@ SessionTransaction::StatementScope::~StatementScope() {
   owner_.is_in_statement_ = false;
   owner_.get_id_reservation().end_client_statement();
   owner_.has_lowered_isolation_level_ = false;
-  if (!owner_.cancellation_) return;
-  owner_.client_.set_interruption(nullptr);
-  owner_.cancellation_.reset();
+  if (owner_.cancellation_) owner_.clear_cancellation();
 }
 
 SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& settings,
@@ -86,7 +84,7 @@ void SessionTransaction::update_timestamps() {
 FormatContext SessionTransaction::get_format_context() const {
   const SettingValues& values = settings_.get_values();
   return {.time_zone = values.time_zone,
-          .transaction_timestamp = transaction_timestamp_.value_or(statement_timestamp_),
+          .transaction_timestamp = get_transaction_timestamp(),
           .extra_float_digits = values.extra_float_digits,
           .styles = values.styles,
           .zone_abbreviation = values.zone_abbreviation,
@@ -144,20 +142,28 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
   speculation_.throw_if_yielding();
   has_started_ = true;
   settings_.mark_query_started();
+  // A statement that commits by itself never runs again.
+  const uint32_t rerun_savepoint_id = is_last_statement && !speculation_.hides_increments()
+                                          ? 0
+                                          : speculation_.get_rerun_savepoint_id();
   transaction_->begin_statement(
       {.isolation_level = level,
        .is_last_statement = is_last_statement,
        .lock_timeout = lock_timeout,
-       .savepoint_id = std::max(savepoint_id_, undo_savepoint_id_),
+       .savepoint_id = std::max({savepoint_id_, undo_savepoint_id_, rerun_savepoint_id}),
        .subtransaction_id = subtransaction_id_,
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit,
        .allows_clock_snapshots = settings_.get_values().allows_clock_snapshots,
-       .has_hidden_increments = speculation_.has_hidden_increments(),
+       .hides_increments = speculation_.hides_increments(),
        .first_run_time = speculation_.get_first_run_time()});
 }
 
 void SessionTransaction::resume_statement(const StatementRecord& state) {
-  transaction_->resume_statement(state);
+  // A nested statement can have made the transaction interactive, or its first hidden increment.
+  StatementRecord resumed = state;
+  resumed.options.hides_increments = speculation_.hides_increments();
+  resumed.allows_speculation &= speculation_.hides_increments();
+  transaction_->resume_statement(resumed);
   // The undo of a nested statement has cleared the driver's cancellation.
   if (cancellation_) transaction_->cancel_statement(*cancellation_);
 }
@@ -264,11 +270,28 @@ Task<> SessionTransaction::commit_transaction() {
 }
 
 void SessionTransaction::abort_transaction() {
+  const uint32_t rerun_savepoint_id = speculation_.get_rerun_savepoint_id();
+  has_rerun_rollback_ = speculation_.is_beginning_rerun() && rerun_savepoint_id != 0 &&
+                        transaction_->has_transaction_id();
   speculation_.end_transaction(/*is_commit=*/false);
   transaction_timestamp_.reset();
   confirmation_input_number_.reset();
-  has_started_ = false;
-  transaction_->abort_transaction();
+  has_started_ = has_rerun_rollback_;
+  if (!has_rerun_rollback_) return transaction_->abort_transaction();
+  transaction_->discard_speculative_increments(/*kept_count=*/0);
+  transaction_->start_rollback(rerun_savepoint_id);
+}
+
+Task<> SessionTransaction::wait_before_rerun() {
+  if (cancellation_ && cancellation_->cause == ErrorCause::kRerun) clear_cancellation();
+  if (std::exchange(has_rerun_rollback_, false)) co_await transaction_->finish_rollback();
+  co_await transaction_->wait_for_releases();
+  throw_if_canceled();
+}
+
+void SessionTransaction::clear_cancellation() {
+  client_.set_interruption(nullptr);
+  cancellation_.reset();
 }
 
 void SessionTransaction::cancel_statement(SqlError error) {

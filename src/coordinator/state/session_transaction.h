@@ -43,6 +43,8 @@ class SessionTransaction {
   FunctionContext create_function_context();
   [[nodiscard]] int64_t get_statement_timestamp() const { return statement_timestamp_; }
   void set_statement_timestamp(int64_t timestamp) { statement_timestamp_ = timestamp; }
+  [[nodiscard]] int64_t get_transaction_timestamp() const {
+ return transaction_timestamp_.value_or(statement_timestamp_); }
   void set_transaction_timestamp(int64_t timestamp) { transaction_timestamp_ = timestamp; }
   // Follows a statement of a routine. The next one shares only the cancellation and the timeout.
   void end_nested_statement() {
@@ -133,6 +135,8 @@ class SessionTransaction {
   // Both end the transaction, also when they throw. Its executions must have been destroyed.
   Task<> commit_transaction();
   void abort_transaction();
+  // Follows TransactionSpeculation::begin_rerun. Returns when the shards have undone the last run.
+  Task<> wait_before_rerun();
 
   void cancel_statement(SqlError error);
   // Throws if the client statement is canceled before `duration` has passed.
@@ -163,6 +167,7 @@ class SessionTransaction {
 
  private:
   void begin_statement(bool is_last_statement, IsolationLevel level, Duration lock_timeout);
+  void clear_cancellation();
 
   LoopContext& loop_;
   SessionSettings& settings_;
@@ -173,6 +178,8 @@ class SessionTransaction {
   // Not null while run_plan_separately runs.
   std::unique_ptr<DistributedTransaction> separate_transaction_;
   bool has_started_ = false;
+  // A rollback has replaced the last abort: see TransactionSpeculation::get_rerun_savepoint_id.
+  bool has_rerun_rollback_ = false;
   uint32_t savepoint_id_ = 0;
   uint32_t subtransaction_id_ = 0;
   uint32_t undo_savepoint_id_ = 0;

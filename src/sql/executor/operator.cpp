@@ -47,6 +47,36 @@ class DeferrableArbiterOperator final : public Operator {
   ExecutionContext& context_;
 };
 
+// Calls SessionServices::record_write once for `write`, before its parent gets a row.
+class WriteRecordingOperator final : public Operator {
+ public:
+  // With `needs_row`, the write's result is locked only if it affects a row.
+  WriteRecordingOperator(OperatorPtr write, bool is_increment, bool needs_row,
+                         ExecutionContext& context)
+      : write_(std::move(write)),
+        is_increment_(is_increment),
+        needs_row_(needs_row),
+        context_(context) {}
+
+  Task<bool> read_batch(RowBatch& batch, size_t max_row_count) override {
+    const uint64_t earlier_row_count = context_.affected_row_count;
+    const bool has_more = co_await write_->read_batch(batch, max_row_count);
+    const bool has_row = context_.affected_row_count != earlier_row_count;
+    if ((has_row || !has_more) && !std::exchange(is_recorded_, true)) {
+      context_.services->record_write(*context_.plan, is_increment_ && has_row,
+                                      has_row || !needs_row_);
+    }
+    co_return has_more;
+  }
+
+ private:
+  OperatorPtr write_;
+  const bool is_increment_;
+  const bool needs_row_;
+  bool is_recorded_ = false;
+  ExecutionContext& context_;
+};
+
 class OperatorFactory {
  public:
   OperatorFactory(const PlanNode& node, ExecutionContext& context)
@@ -99,7 +129,7 @@ class OperatorFactory {
     return create_locked_input(lock);
   }
   OperatorPtr operator()(const UpdateNode& update) {
-    if (update.escrow || (update.speculation && context_.access->can_speculate())) {
+    if (update.escrow || (update.speculation && context_.access->can_speculate() && context_.access->get_shards().size() == 1)) {
       return add_returning(update.returning,
                            create_increment_operator(update, get_scan(), create_input(), context_));
     }
@@ -123,6 +153,7 @@ class OperatorFactory {
     OperatorPtr result = find_scan(node_)->shard_lookup
                              ? create_global_lookup_operator(node_, context_)
                              : create_gather_operator(node_, context_);
+    result = add_write_recording(std::move(result), gather.is_increment, /*needs_row=*/true);
     // A request that takes locks must be read to its end, even if the parent stops early.
     if (gather.fragment.takes_locks && &node_ != context_.plan->root.get()) {
       return create_sort_operator({}, std::move(result), context_);
@@ -151,7 +182,10 @@ class OperatorFactory {
     OperatorPtr result = spans_shards(insert.on_conflict, *insert.relation, insert.indexes)
                              ? create_global_upsert_operator(node_, std::move(input), context_)
                              : create_routed_insert_operator(node_, std::move(input), context_);
-    if (!insert.on_conflict || !insert.on_conflict->has_deferrable_arbiter) return result;
+    if (!insert.on_conflict) return result;
+    result = add_write_recording(std::move(result), insert.is_increment,
+                                 /*needs_row=*/insert.on_conflict->assignments.empty());
+    if (!insert.on_conflict->has_deferrable_arbiter) return result;
     return std::make_unique<DeferrableArbiterOperator>(std::move(result), context_);
   }
   OperatorPtr operator()(const RoutedLockNode& /*lock*/) {
@@ -191,6 +225,12 @@ class OperatorFactory {
   }
 
  private:
+  OperatorPtr add_write_recording(OperatorPtr write, bool is_increment, bool needs_row) {
+    if (context_.plan->speculation.role != SpeculationRole::kCompound) return write;
+    return std::make_unique<WriteRecordingOperator>(std::move(write), is_increment, needs_row,
+                                                    context_);
+  }
+
   OperatorPtr create_input() { return create_operator(*node_.inputs[0], context_); }
 
   OperatorPtr create_locked_input(const LockNode& lock) {

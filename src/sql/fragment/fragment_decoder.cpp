@@ -91,6 +91,8 @@ class FragmentDecoder {
         update->escrow = analyze_escrow_update(*update, *scan);
       }
     }
+    if (auto* insert = std::get_if<InsertNode>(&root->operation))
+      insert->speculation = analyze_speculative_upsert(*insert);
     return {std::move(root), program_.parameter_count(), program_.subquery_count(),
             std::move(provisional_update), program_.limits_commit_waits()};
   }

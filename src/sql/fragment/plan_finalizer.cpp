@@ -12,7 +12,7 @@
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
 #include "sql/plan/session_accesses.h"
-#include "sql/plan/speculative_update.h"
+#include "sql/plan/speculation_traits.h"
 #include "sql/plan/update_strategy.h"
 #include "sql/plan/user_function.h"
 

@@ -316,6 +316,7 @@ struct ConflictAction {
 
 struct EscrowUpdate;
 struct SpeculativeUpdate;
+struct SpeculativeUpsert;
 
 // The root of a fragment. The input is a Scan, whose rows it locks. A row whose new value belongs
 // to another shard is only deleted, which requires a RelocateNode.
@@ -387,6 +388,8 @@ struct InsertNode {
   IndexList indexes{};
   // Its rows can have up to kMaxRestoredRowSize bytes.
   bool is_restore = false;
+  // The worker sets it to the result of analyze_speculative_upsert.
+  std::shared_ptr<const SpeculativeUpsert> speculation = nullptr;
 };
 
 // Runs its input as a fragment on the shards that the fragment's first Scan selects, and outputs
@@ -396,6 +399,8 @@ struct GatherNode {
   // For a fragment that locks rows: outputs the id of each shard on which the Scan has a row, so
   // that the others need not become participants.
   std::optional<Fragment> shard_probe = std::nullopt;
+  // It is one of SpeculationTraits::increment_count.
+  bool is_increment = false;
 };
 
 // The root of an INSERT or COPY. Each input row has all the table's columns in order, with
@@ -410,6 +415,8 @@ struct RoutedInsertNode {
   Fragment fragment;
   // As in InsertNode.
   bool is_restore = false;
+  // As in GatherNode.
+  bool is_increment = false;
 };
 
 // Completes an UPDATE of the distribution column. The first input has, for each updated row, the
@@ -554,16 +561,24 @@ enum class SpeculationRole : uint8_t {
   kLockedWrite,
   // A kLockedWrite that is a SpeculativeUpdate.
   kIncrement,
+  // It accesses stored tables only by locked writes. Each write and each call is examined when it
+  // runs, which only a non-interactive transaction allows.
+  kCompound,
 };
 
 struct SpeculationTraits {
   SpeculationRole role = SpeculationRole::kOrderDependent;
   // For kIncrement: it may speculate in an interactive transaction too.
   bool has_table_option = false;
-  // It is a SELECT without FROM in which only the stored functions can depend on the order, so that
-  // their statements may speculate.
-  bool is_function_call = false;
-  // For kIncrement: identifies the statement, whatever its parameters are.
+  // It sends one request, which is an increment of one row.
+  bool is_single_increment = false;
+  // Once it has started, only its calls can depend on the order of increments. So the statements of
+  // its functions and triggers may speculate, and so may those between two of its batches.
+  bool allows_nested_increments = false;
+  // The writes that can take a claim, and those that add to a column in any other form.
+  uint16_t increment_count = 0;
+  uint16_t exclusive_increment_count = 0;
+  // Unless `increment_count` is 0: identifies the statement, whatever its parameters are.
   uint64_t statement_hash = 0;
 };
 

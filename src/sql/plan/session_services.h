@@ -58,6 +58,10 @@ class SessionServices {
   [[nodiscard]] virtual std::optional<int64_t> find_copy_ordinal(size_t /*skipped_count*/) const {
     return std::nullopt;
   }
+  // Follows each write of a `plan` with SpeculationRole::kCompound. `is_locked` is false if no lock
+  // protects its result, because it has found no row.
+  virtual void record_write(const StatementPlan& /*plan*/, bool /*is_increment*/,
+                            bool /*is_locked*/) {}
   // Runs or defers `events`, before the statement returns a row. That can run other statements.
   virtual Task<> run_statement_events(StatementEvents /*events*/) {
     throw SqlError(SqlState::kFeatureNotSupported,

@@ -15,7 +15,8 @@ inline constexpr std::string_view kSpeculationOptionName = "speculative_incremen
 
 bool has_speculation_option(const RelationDescriptor& relation);
 
-// An UPDATE of one row by its primary key that only adds to columns, and returns none of them.
+// An UPDATE of one row by its primary key that only adds to columns or sets their time, and
+// returns none of them.
 struct SpeculativeUpdate {
   // Its escrow columns are exactly the changed ones.
   EscrowUpdate increment;
@@ -28,7 +29,14 @@ struct SpeculativeUpdate {
 std::shared_ptr<const SpeculativeUpdate> analyze_speculative_update(const UpdateNode& update,
                                                                     const ScanNode& scan);
 
-// The other fields of `plan` must be complete. It is not modified.
-SpeculationTraits analyze_speculation_traits(StatementPlan& plan);
+// An INSERT ... ON CONFLICT on the primary key whose DO UPDATE is such an increment.
+struct SpeculativeUpsert {
+  // The update of an existing row. Its operands see that row, followed by the proposed one.
+  UpdateNode update;
+  SpeculativeUpdate speculation;
+};
+
+// Returns null unless `insert` has that form.
+std::shared_ptr<const SpeculativeUpsert> analyze_speculative_upsert(const InsertNode& insert);
 
 }  // namespace tessera

@@ -62,6 +62,12 @@ Task<Interpreter::Jump> Interpreter::run_statements(std::span<const Statement> s
   for (size_t index = 0; jump.kind == Jump::Kind::kNone; ++index) {
     if (!try_begin_step()) co_await begin_step();
     if (index == statements.size()) break;
+    if (std::exchange(follows_transaction_end_, false)) {
+      if (const uint64_t number = try_set_rerun_point(); number != 0) {
+        jump = co_await run_from_rerun_point(statements.subspan(index), number);
+        break;
+      }
+    }
     statement_ = &statements[index];
     if (const auto* assignment = std::get_if<Assignment>(&statement_->node);
         assignment != nullptr && assignment->path.empty()) {
@@ -76,6 +82,30 @@ Task<Interpreter::Jump> Interpreter::run_statements(std::span<const Statement> s
   }
   statement_ = outer_statement;
   co_return jump;
+}
+
+Task<Interpreter::Jump> Interpreter::run_from_rerun_point(std::span<const Statement> statements,
+                                                          uint64_t number) {
+  std::vector<TypedValue> values = variables_.copy_values();
+  const uint64_t row_count = row_count_;
+  while (true) {
+    std::unique_ptr<SqlError> failure;
+    try {
+      const Jump jump = co_await run_statements(statements);
+      remove_rerun_point(number);
+      co_return jump;
+    } catch (SqlError& error) {
+      if (!allows_rerun(number, error)) throw;
+      failure = std::make_unique<SqlError>(std::move(error));
+    }
+    is_error_complete_ = is_error_raised_ = false;
+    initialized_variable_ = nullptr;
+    result_.reset();
+    co_await undo_run(*failure);
+    for (VariableIndex index = 0; index < values.size(); ++index)
+      variables_.set_value(index, values[index]);
+    row_count_ = row_count;
+  }
 }
 
 Task<Interpreter::Jump> Interpreter::run_statement(const Block& block) {

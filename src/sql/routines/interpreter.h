@@ -91,6 +91,16 @@ class Interpreter {
   // Returns format_context for all running routines, with the innermost first.
   [[nodiscard]] virtual std::string format_call_stack() const { return format_context(); }
 
+  // The subclass can undo the steps of a transaction that follows COMMIT or ROLLBACK, and have them
+  // run again. This returns a number for the point before the next statement, or 0 to refuse.
+  virtual uint64_t try_set_rerun_point() { return 0; }
+  // Precedes the end of that statement's list, and can throw an error that causes a rerun.
+  virtual void remove_rerun_point(uint64_t /*number*/) {}
+  [[nodiscard]] virtual bool allows_rerun(uint64_t /*number*/, const SqlError& /*error*/) const {
+    return false;
+  }
+  virtual Task<> undo_run(const SqlError& /*error*/) { co_return; }
+
   // Also assigns the outputs of a CALL. A query ends after `max_row_count` rows.
   virtual Task<SqlResult> run_command(const SqlCommand& command, size_t max_row_count) = 0;
   // For Execute, Open, Fetch, Close and EndTransaction.
@@ -114,6 +124,8 @@ class Interpreter {
   const Statement* statement_ = nullptr;
   // The running blocks that have handlers.
   uint32_t protected_block_count_ = 0;
+  // Makes the next statement call try_set_rerun_point.
+  bool follows_transaction_end_ = false;
 
  private:
   // How a statement has ended.
@@ -132,6 +144,7 @@ class Interpreter {
 
   // interpreter.cpp
   Task<Jump> run_statements(std::span<const Statement> statements);
+  Task<Jump> run_from_rerun_point(std::span<const Statement> statements, uint64_t number);
   Task<Jump> run_statement(const Block& block);
   Task<Jump> run_with_handlers(const Block& block);
   Task<Jump> run_statement(const Assignment& assignment);

@@ -70,6 +70,13 @@ TypedValue VariableStore::get_value(const Target& target) {
           get_field_type(target.variable, index)};
 }
 
+std::vector<TypedValue> VariableStore::copy_values() const {
+  std::vector<TypedValue> values = values_;
+  for (const auto& [variable, elements] : expanded_arrays_)
+    values[variable].value = make_array(elements);
+  return values;
+}
+
 DataType VariableStore::get_type(const Target& target) const {
   const DataType type = values_[target.variable].type;
   if (target.field.empty()) return type;

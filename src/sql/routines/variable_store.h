@@ -36,6 +36,8 @@ class VariableStore {
   TypedValue get_value(const Target& target);
   [[nodiscard]] DataType get_type(const Target& target) const;
 
+  // Returns the values of all variables, for set_value.
+  [[nodiscard]] std::vector<TypedValue> copy_values() const;
   // Stores `value` without a conversion or a check.
   void set_value(VariableIndex variable, TypedValue value);
   void reset_value(VariableIndex variable) { set_value(variable, {{}, declared_types_[variable]}); }

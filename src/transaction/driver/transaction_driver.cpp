@@ -269,7 +269,13 @@ class DriverTransaction final : public DistributedTransaction {
     return ++transaction.definition_count;
   }
 
-  void allow_speculation() override { session_.statement.allows_speculation = true; }
+  void allow_speculation(bool is_allowed) override {
+    session_.statement.allows_speculation = is_allowed;
+  }
+
+  void discard_speculative_increments(size_t kept_count) override {
+    session_.transaction.speculative_shard_ids.resize(kept_count);
+  }
 
   [[nodiscard]] size_t count_speculative_increments() const override {
     return session_.transaction.speculative_shard_ids.size();

@@ -1,8 +1,11 @@
 #include "coordinator/routines/procedural/session_evaluator.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "coordinator/schema/access_control/query_authorization.h"
 #include "sql/binder/stored_calls.h"
 #include "sql/executor/computation_step.h"
+#include "sql/plan/speculation_traits.h"
 #include "sql/routines/simple_expression.h"
 
 namespace tessera::procedural {
@@ -23,15 +26,22 @@ void SessionEvaluator::reload_settings() {
 Task<Value> SessionEvaluator::evaluate_expression(const Expression& expression) {
   // After COMMIT, only a new statement passes a cancellation on to ComputationStep.
   if (!session_.transaction.has_started()) session_.transaction.begin_statement();
-  // A clock reading would reveal the order of the increments.
-  if (TransactionSpeculation& speculation = session_.transaction.get_speculation();
-      speculation.has_candidates() &&
-      (expression.volatility == Volatility::kVolatile || expression.can_suspend())) {
-    co_await speculation.require_exclusive_locks();
-  }
+  // A clock reading would reveal the order of the increments. Each session call is examined later.
+  const bool reads_clock =
+      expression.volatility == Volatility::kVolatile && depends_on_execution_time(expression);
+  if (reads_clock) session_.transaction.get_speculation().record_order_dependence();
   clear_parameter_caches();
-  if (expression.can_suspend())
+  if (expression.can_suspend()) {
+    bool& allows_increments = session_.statement->allows_nested_increments;
+    const absl::Cleanup restore = [&, outer_value = allows_increments] {
+      allows_increments = outer_value;
+    };
+    // A running plan evaluates the condition of a trigger or a step of an aggregate.
+    if (session_.statement->routine != nullptr && session_.statement->plan == nullptr)
+ allows_increments = true;
+    allows_increments &= !reads_clock;
     co_return co_await evaluate_session_expression(expression, {}, context_);
+  }
   Value result;
   const auto step = [&] { result = tessera::evaluate_expression(expression, {}, context_); };
   co_await ComputationStep(context_, step, /*can_be_long=*/expression.node_count > 1 &&

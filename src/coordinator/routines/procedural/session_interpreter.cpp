@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "coordinator/execution/client_error.h"
+#include "coordinator/routines/sequences/sequence_functions.h"
 
 namespace tessera::procedural {
 namespace {
@@ -105,8 +106,41 @@ Task<> SessionInterpreter::roll_back_subtransaction() {
 
 bool SessionInterpreter::has_subtransaction() const { return !block_.get_savepoints().is_empty(); }
 
-bool SessionInterpreter::can_handle_error(const SqlError& /*error*/, bool /*is_raised*/) const {
-  return !session_.transaction.is_canceled();
+bool SessionInterpreter::can_handle_error(const SqlError& error, bool /*is_raised*/) const {
+  return !session_.transaction.is_canceled() &&
+         !session_.transaction.get_speculation().allows_rerun(error);
+}
+
+uint64_t SessionInterpreter::try_set_rerun_point() {
+  // The condition of a loop can have left work for the commit.
+  if (!block_.can_commit_in_statement()) return 0;
+  const uint64_t number = session_.transaction.get_speculation().try_set_rerun_point();
+  if (number != 0) mark_sequence_values(session_);
+  return number;
+}
+
+void SessionInterpreter::remove_rerun_point(uint64_t number) {
+  session_.transaction.get_speculation().remove_rerun_point(number);
+}
+
+bool SessionInterpreter::allows_rerun(uint64_t number, const SqlError& error) const {
+  const TransactionSpeculation& speculation = session_.transaction.get_speculation();
+  return speculation.is_rerun_point(number) && speculation.allows_rerun(error);
+}
+
+Task<> SessionInterpreter::undo_run(const SqlError& error) {
+  SessionTransaction& transaction = session_.transaction;
+  const int64_t statement_timestamp = transaction.get_statement_timestamp();
+  const int64_t transaction_timestamp = transaction.get_transaction_timestamp();
+  transaction.get_speculation().begin_rerun(
+      error, [this] { block_.abort_transaction(/*keeps_modes=*/true); });
+  undo_sequence_calls(session_);
+  co_await transaction.wait_before_rerun();
+  block_.admit_statement(/*syntax=*/nullptr);
+  block_.mark_several_statements();
+  transaction.set_statement_timestamp(statement_timestamp);
+  transaction.set_transaction_timestamp(transaction_timestamp);
+  session_evaluator_.reload_settings();
 }
 
 void SessionInterpreter::translate_error(SqlError& error) const { convert_to_client_error(error); }
@@ -197,6 +231,9 @@ Task<> SessionInterpreter::end_transaction(const EndTransaction& statement) {
   // The client's statement continues in the new transaction.
   const int64_t statement_timestamp = session_.transaction.get_statement_timestamp();
   co_await block_.restart_transaction(statement.is_commit, statement.is_chained);
+  session_.transaction.get_speculation().begin_in_routine();
+  for (SessionInterpreter* level = this; level != nullptr; level = level->nonatomic_caller_)
+    level->follows_transaction_end_ = true;
   session_.transaction.set_statement_timestamp(statement_timestamp);
   session_evaluator_.reload_settings();
 }

@@ -46,6 +46,10 @@ class SessionInterpreter final : public Interpreter {
   void translate_error(SqlError& error) const override;
   Task<> report_raise(Raise::Level level, SqlError& report) override;
   [[nodiscard]] std::string format_call_stack() const override;
+  uint64_t try_set_rerun_point() override;
+  void remove_rerun_point(uint64_t number) override;
+  [[nodiscard]] bool allows_rerun(uint64_t number, const SqlError& error) const override;
+  Task<> undo_run(const SqlError& error) override;
   Task<SqlResult> run_command(const SqlCommand& command, size_t max_row_count) override;
   Task<uint64_t> append_query_rows(const Query& query) override;
   Task<> run_session_statement(const Statement& statement) override;

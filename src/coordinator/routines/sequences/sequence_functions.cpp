@@ -201,6 +201,7 @@ Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, Seq
   range.base = state[1].get_integer();
   range.end_index = state[2].get_integer();
   range.next_index = range.end_index - size;
+  range.returned_end_index = 0;
   co_return true;
 }
 
@@ -217,6 +218,27 @@ Task<> verify_range(SessionContext& session, uint32_t oid, RelationId id, Sequen
   }
   range.verified_generation = generation;
   range.verification_time = start_time;
+}
+
+// Skips the returned values of `range` if another loop has reserved a later one.
+Task<> verify_returned_values(SessionContext& session, RelationId id, SequenceRange& range) {
+  const Row state =
+      co_await run_state_plan(session, session.loop.catalog_plans.select_sequence_state, id, {});
+  if (state.empty() || state[0].get_integer() != range.reset_count) {
+    range.next_index = range.end_index;
+  } else if (state[2].get_integer() != range.end_index) {
+    range.next_index = range.returned_end_index;
+  }
+}
+
+void record_taken_value(SessionSequenceValues& values, const std::shared_ptr<SequenceRange>& range) {
+  using TakenValues = SessionSequenceValues::TakenValues;
+  auto entry = std::ranges::find(values.taken_values, range, &TakenValues::range);
+  if (entry == values.taken_values.end()) entry = values.taken_values.insert(entry, {range});
+  if (entry->end_index != range->next_index || entry->reset_count != range->reset_count)
+    entry->first_index = range->next_index;
+  entry->reset_count = range->reset_count;
+  entry->end_index = range->next_index + 1;
 }
 
 std::shared_ptr<SequenceRange> open_range(SequenceRanges& ranges, RelationId id) {
@@ -257,6 +279,10 @@ int64_t take_value(SessionContext& session, const ResolvedName& resolved) {
   SessionSequenceValues& values = session.sequence_values;
   const DescriptorPtr& relation = resolved.sequence;
   SequenceRange& range = *resolved.range;
+  TransactionSpeculation& speculation = session.transaction.get_speculation();
+  // With a cache, PostgreSQL's values do not follow the order of the sessions' calls either.
+  if (get_sequence(*relation).cache_size == 1) speculation.record_order_dependence();
+  if (speculation.is_non_interactive()) record_taken_value(values, resolved.range);
   session.transaction.get_distributed_transaction().observe_timestamp(range.reservation_timestamp);
   const int64_t value =
       compute_value({relation, &get_sequence(*relation)}, range.base, range.next_index++);
@@ -285,6 +311,7 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, SequenceArg
   if ((argument.needs_privilege && !resolved.has_privilege) ||
       resolved.catalog_stamp != session.catalog.get_stamp() ||
       resolved.range->next_index == resolved.range->end_index ||
+      resolved.range->next_index < resolved.range->returned_end_index ||
       resolved.range->verification_time < session.get_time() - kVerificationInterval ||
       !session.access_share_locks.try_lock_tables({&resolved.sequence, 1})) {
     return std::nullopt;
@@ -310,7 +337,8 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
     const std::shared_ptr<SequenceRange> range = open_range(session.loop.sequence_ranges, id);
     const bool is_verified = range->verified_generation >= generation &&
                              range->verification_time >= oldest_verification_time;
-    if (!is_verified || range->next_index == range->end_index) {
+    const bool has_returned_values = range->next_index < range->returned_end_index;
+    if (!is_verified || has_returned_values || range->next_index == range->end_index) {
       if (range->is_busy) {
         co_await session.transaction.wait_on_queue(range->released);
         continue;
@@ -324,7 +352,8 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
         co_await verify_range(session, oid, id, *range);
         continue;
       }
-      if (!co_await reserve_values(session, sequence, *range)) {
+      if (has_returned_values) co_await verify_returned_values(session, id, *range);
+      if (range->next_index == range->end_index && !co_await reserve_values(session, sequence, *range)) {
         session.loop.descriptor_cache.invalidate_descriptor(sequence.relation);
         continue;
       }
@@ -334,6 +363,26 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
     SessionSequenceValues& values = session.sequence_values;
     co_return take_value(session, store_resolved_name(values, argument, std::move(resolved)));
   }
+}
+
+void mark_sequence_values(SessionContext& session) {
+  SessionSequenceValues& values = session.sequence_values;
+  values.marked_values = values.current_values;
+  values.marked_oid = values.last_oid;
+  values.taken_values.clear();
+}
+
+void undo_sequence_calls(SessionContext& session) {
+  SessionSequenceValues& values = session.sequence_values;
+  values.current_values = values.marked_values;
+  values.last_oid = values.marked_oid;
+  for (const auto& [range, reset_count, first_index, end_index] : values.taken_values) {
+    if (range->is_busy || range->reset_count != reset_count || range->next_index != end_index)
+      continue;
+    range->next_index = first_index;
+    range->returned_end_index = std::max(range->returned_end_index, end_index);
+  }
+  values.taken_values.clear();
 }
 
 Task<int64_t> get_current_sequence_value(SessionContext& session, SequenceArgument argument) {

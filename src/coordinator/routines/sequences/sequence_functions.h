@@ -13,6 +13,11 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
 // The same if `argument` repeats the last call and a reserved value is left. Otherwise returns
 // nothing.
 std::optional<int64_t> try_advance_sequence(SessionContext& session, SequenceArgument argument);
+// Precedes a transaction that can run again.
+void mark_sequence_values(SessionContext& session);
+// Follows the abort of its run, whose values no client has seen. Restores currval and lastval, and
+// lets nextval return the values again unless another session has taken a later one.
+void undo_sequence_calls(SessionContext& session);
 Task<int64_t> get_current_sequence_value(SessionContext& session, SequenceArgument argument);
 Task<int64_t> get_last_sequence_value(SessionContext& session);
 Task<> set_sequence_value(SessionContext& session, SequenceArgument argument, int64_t value,

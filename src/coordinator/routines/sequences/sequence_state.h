@@ -25,6 +25,9 @@ struct SequenceRange {
   int64_t base = 0;
   int64_t next_index = 0;
   int64_t end_index = 0;
+  // An aborted run has returned the values from `next_index` to this one. Each is valid only while
+  // no other loop has reserved a later value.
+  int64_t returned_end_index = 0;
   // The number of setval calls before the reservation.
   int64_t reset_count = 0;
   // Not below the reservation's commit. A transaction that takes a value commits at or above it.
@@ -70,6 +73,18 @@ struct SessionSequenceValues {
   };
   // One for each recent argument, oldest first. The calls for one row can use several sequences.
   std::vector<ResolvedName> resolved_names;
+
+  // Consecutive values that the session has taken.
+  struct TakenValues {
+    std::shared_ptr<SequenceRange> range;
+    int64_t reset_count = 0;
+    int64_t first_index = 0;
+    int64_t end_index = 0;
+  };
+  // The state at mark_sequence_values, and the last values of each range since then.
+  std::map<uint32_t, int64_t> marked_values;
+  uint32_t marked_oid = 0;
+  std::vector<TakenValues> taken_values;
 };
 
 }  // namespace tessera

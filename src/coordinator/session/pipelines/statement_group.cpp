@@ -56,8 +56,9 @@ std::optional<GroupKind> find_plan_kind(const StatementPlan& plan) {
     return is_insert ? std::optional(GroupKind::kInsert) : std::nullopt;
   }
   // With the option, an increment can speculate if it runs alone, which matters more for a hot row.
-  if (plan.speculation.role != SpeculationRole::kOrderDependent &&
-      !plan.speculation.has_table_option)
+  if (const SpeculationTraits& traits = plan.speculation;
+      traits.role == SpeculationRole::kLockedWrite ||
+      (traits.role == SpeculationRole::kIncrement && !traits.has_table_option))
     return GroupKind::kKeyedWrite;
   return std::nullopt;
 }
@@ -81,7 +82,10 @@ class GroupRun {
       if (!co_await add_member(*portal)) break;
     }
     std::optional<uint32_t> savepoint_id;
-    if (accepted_count_ >= kMinGroupSize) savepoint_id = co_await try_begin_attempt();
+    TransactionSpeculation& speculation = session_.transaction.get_speculation();
+    const size_t increment_count = speculation.count_increments();
+    if (accepted_count_ >= kMinGroupSize)
+      savepoint_id = co_await try_begin_attempt(portals.first(accepted_count_));
     if (!savepoint_id) accepted_count_ = 0;
     for (size_t index = 0; index < members_.size(); ++index) {
       index < accepted_count_ ? members_[index]->release_requests()
@@ -95,10 +99,13 @@ class GroupRun {
              (kind_ != GroupKind::kRead && member->get_affected_row_count() == 0);
     });
     if (is_valid || !savepoint_id) {
+      for (const std::shared_ptr<Portal>& portal : portals.first(accepted_count_))
+        speculation.record_group_member(*portal->statement->compiled->plan, exclusive_reason_);
       co_return GroupExecutions(std::move_iterator(members_.begin()),
                                 std::move_iterator(members_.end()));
     }
     members_.clear();
+    transaction_.discard_speculative_increments(increment_count);
     if (!co_await transaction_.try_undo_statement(*savepoint_id, UndoReason::kDiscardedAttempt)) {
       throw SqlError(SqlState::kSerializationFailure,
                      "could not undo the statements of a pipeline");
@@ -133,10 +140,20 @@ class GroupRun {
 
   // Returns the savepoint id of the undo, or nothing after an error, which the first statement then
   // finds again. The members take their locks in no order, so none may wait for one.
-  Task<std::optional<uint32_t>> try_begin_attempt() {
+  Task<std::optional<uint32_t>> try_begin_attempt(std::span<const std::shared_ptr<Portal>> portals) {
+    // The members share one statement, so all of their increments take claims or none does.
+    bool has_increment = false;
+    for (const std::shared_ptr<Portal>& portal : portals) {
+      const StatementPlan& plan = *portal->statement->compiled->plan;
+      if (plan.speculation.increment_count == 0 || exclusive_reason_) continue;
+      has_increment = true;
+      exclusive_reason_ = session_.transaction.get_speculation().find_exclusive_reason(
+          plan, *session_.statement, /*is_last_statement=*/false);
+    }
     const uint32_t savepoint_id = transaction_.begin_attempt();
     try {
       session_.transaction.begin_statement_without_waits();
+      transaction_.allow_speculation(has_increment && !exclusive_reason_);
       if (kind_ == GroupKind::kRead || session_.transaction.is_repeatable_read()) {
         remove_duplicates(shard_ids_);
         remove_duplicates(relation_ids_);
@@ -155,6 +172,7 @@ class GroupRun {
   Members members_;
   size_t accepted_count_ = 0;
   size_t byte_count_ = 0;
+  std::optional<ExclusiveReason> exclusive_reason_;
   std::vector<ShardId> shard_ids_;
   std::vector<RelationId> relation_ids_;
   TaskGroup tasks_;
@@ -168,7 +186,7 @@ std::optional<GroupKind> find_group_kind(SessionContext& session, const Statemen
   if (portal.has_started || !portal.enum_parameters.empty() || !compiled.plan ||
       !compiled.syntax->is_plannable() ||
       session.transaction.get_isolation_level() == IsolationLevel::kSerializable ||
-      !session.transaction.get_speculation().allows_statement_group() ||
+      !session.transaction.get_speculation().allows_statement_group(compiled.plan->speculation) ||
       !session.transaction.get_id_reservation().allows_write()) {
     return std::nullopt;
   }

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/exclusive_increments.h"
 #include "sql/executor/computation_step.h"
 #include "sql/executor/dml/conflict_finder.h"
 #include "sql/executor/dml/constraints.h"
 #include "sql/executor/dml/row_errors.h"
 #include "sql/executor/dml/row_updater.h"
+#include "sql/executor/dml/upsert_increment.h"
 #include "sql/executor/index/index_writer.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/partition_routing.h"
@@ -135,8 +137,17 @@ class InsertOperator final : public Operator {
   // Returns false if nothing was written. Otherwise `row_` is the written row.
   Task<bool> insert_or_resolve_row(const ConflictAction& action, std::string stored_row) {
     const bool is_update = !action.assignments.empty();
+    IncrementAction increment_action = IncrementAction::kLockExclusively;
+    if (node_.speculation && context_.access->can_speculate())
+      increment_action = co_await increment_conflicting_row(node_, shard_id_, key_, row_, context_);
+    if (increment_action == IncrementAction::kApply) {
+      outcome_ = ConflictOutcome::kUpdated;
+      co_return true;
+    }
     ConflictFinder finder(node_, action, context_);
     const auto conflict = co_await finder.find_conflict(shard_id_, key_, row_);
+    if (conflict && increment_action == IncrementAction::kSkip)
+      count_exclusive_increment(ExclusiveReason::kChangedRow);
     // The row has been locked since before its BEFORE UPDATE triggers.
     const bool follows_triggers = !triggered_row_.empty();
     if (follows_triggers && (!conflict || conflict->row.is_written_by_nested_statement))

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/speculative_lock_error.h"
 #include "transaction/participant/access/increment_writer.h"
 #include "transaction/participant/access/row_rechecker.h"
 #include "transaction/participant/access/row_writer.h"
@@ -77,6 +78,9 @@ class Execution final : public ShardAccess {
   Task<std::optional<ConflictingRow>> find_conflicting_row(ShardId shard_id, RelationId relation_id,
                                                            std::string_view key,
                                                            bool locks_existing_row) override {
+    // Only a non-interactive transaction runs an upsert beside its claims.
+    if (locks_existing_row && has_speculative_increment(context_, shard_id, {relation_id, key}))
+      throw make_rerun_error();
     return writer_.find_conflicting_row(shard_id, relation_id, key, locks_existing_row);
   }
   Task<bool> move_row(ShardId shard_id, RelationId relation_id, std::string_view old_key,
@@ -115,7 +119,7 @@ class Execution final : public ShardAccess {
     return increments_.increment_row(row, decide_increment);
   }
   bool can_speculate() override {
-    return context_.request.run_program().allows_speculation() && get_shards().size() == 1;
+    return context_.request.run_program().allows_speculation();
   }
   [[nodiscard]] bool scans_outdated_versions() const override {
     return reader_.scans_outdated_versions();
