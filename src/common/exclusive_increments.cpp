@@ -9,8 +9,9 @@ namespace tessera {
 prometheus::Counter& get_exclusive_increment_counter(ExclusiveReason reason) {
   static const std::vector<prometheus::Counter*> counters = [] {
     std::vector<prometheus::Counter*> result;
-    for (const char* label : {"interactive", "isolation_level", "savepoint", "order_dependence",
- "statement_form", "value", "memory", "definition_change", "changed_row"}) {
+    for (const char* label :
+         {"interactive", "isolation_level", "savepoint", "order_dependence", "statement_form",
+          "value", "memory", "definition_change", "changed_row"}) {
       result.push_back(&get_counter("exclusive_increments_total",
                                     "Increments that took the exclusive row lock.",
                                     {{"reason", label}}));

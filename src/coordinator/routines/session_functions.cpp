@@ -730,7 +730,7 @@ bool is_repeatable_function(const SessionFunction& function) {
 // Whether nextval can depends on its sequence: see take_value.
 bool can_observe_other_sessions(const SessionFunction& function) {
   constexpr std::string_view kSessionLocalNames[] = {
-      "nextval",      "currval",      "lastval",          "current_setting", "current_user",
+      "nextval",      "currval",          "lastval",        "current_setting", "current_user",
       "session_user", "current_database", "pg_backend_pid", "pg_trigger_depth"};
   return std::ranges::count(kSessionLocalNames, function.name) == 0;
 }

@@ -45,7 +45,8 @@ Task<> SavepointStack::roll_back_to_savepoint(std::string_view name) {
   try {
     // An error has started a rollback already, possibly to a later savepoint.
     co_await transaction.finish_rollback();
-    session_.transaction.get_speculation().record_handled_error(savepoints_.back().has_speculation_window);
+    session_.transaction.get_speculation().record_handled_error(
+        savepoints_.back().has_speculation_window);
     start_rollback();
     co_await transaction.finish_rollback();
   } catch (const SqlError&) {

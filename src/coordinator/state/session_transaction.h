@@ -44,7 +44,8 @@ class SessionTransaction {
   [[nodiscard]] int64_t get_statement_timestamp() const { return statement_timestamp_; }
   void set_statement_timestamp(int64_t timestamp) { statement_timestamp_ = timestamp; }
   [[nodiscard]] int64_t get_transaction_timestamp() const {
- return transaction_timestamp_.value_or(statement_timestamp_); }
+    return transaction_timestamp_.value_or(statement_timestamp_);
+  }
   void set_transaction_timestamp(int64_t timestamp) { transaction_timestamp_ = timestamp; }
   // Follows a statement of a routine. The next one shares only the cancellation and the timeout.
   void end_nested_statement() {

@@ -129,7 +129,8 @@ class OperatorFactory {
     return create_locked_input(lock);
   }
   OperatorPtr operator()(const UpdateNode& update) {
-    if (update.escrow || (update.speculation && context_.access->can_speculate() && context_.access->get_shards().size() == 1)) {
+    if (update.escrow || (update.speculation && context_.access->can_speculate() &&
+                          context_.access->get_shards().size() == 1)) {
       return add_returning(update.returning,
                            create_increment_operator(update, get_scan(), create_input(), context_));
     }

@@ -19,6 +19,12 @@ bool is_column(const Expression& root, uint32_t column_index) {
   return node.kind == ExpressionKind::kColumn && node.index == column_index;
 }
 
+bool is_time_column(const ColumnDescriptor& column) {
+  const TypeId type = column.type.id;
+  return !column.is_generated &&
+         (type == TypeId::kTimestamptz || type == TypeId::kTimestamp || type == TypeId::kDate);
+}
+
 std::optional<EscrowUpdate::Change> analyze_assignment(const Assignment& assignment,
                                                        const DataType& column_type) {
   EscrowUpdate::Change change{.column_index = assignment.column_index};
@@ -121,14 +127,24 @@ std::optional<EscrowUpdate> analyze_increment(const UpdateNode& update, const Sc
   if (std::ranges::any_of(update.returning, reads_escrow_column)) return std::nullopt;
 
   std::vector<bool> is_changed(relation.columns.size());
+  std::vector<bool> is_assigned(relation.columns.size());
   for (const Assignment& assignment : update.assignments) {
     if (!result.is_escrow_column[assignment.column_index]) return std::nullopt;
+    if (is_time_column(relation.columns[assignment.column_index])) {
+      if (reads_escrow_column(assignment.value)) return std::nullopt;
+      is_assigned[assignment.column_index] = true;
+      result.time_assignments.push_back(assignment);
+      continue;
+    }
     auto change = analyze_assignment(assignment, relation.columns[assignment.column_index].type);
     if (!change || reads_escrow_column(change->operand)) return std::nullopt;
     is_changed[assignment.column_index] = true;
     result.changes.push_back(std::move(*change));
   }
+  if (result.changes.empty() || (scan.filter && uses_marked_column(*scan.filter, is_assigned)))
+    return std::nullopt;
   for (const ExpressionPtr& check : update.check_constraints) {
+    if (uses_marked_column(*check, is_assigned)) return std::nullopt;
     if (!uses_marked_column(*check, is_changed)) continue;
     if (!can_evaluate_intervals(*check, result.is_escrow_column)) return std::nullopt;
     result.affected_checks.push_back(check);

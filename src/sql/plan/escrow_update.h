@@ -30,6 +30,9 @@ struct EscrowUpdate {
   };
 
   std::vector<Change> changes;
+  // Such as `updated_at = now()`: those of a date or timestamp that nothing else in the update
+  // uses. The last one to commit determines the column. No declared escrow column has such a type.
+  std::vector<Assignment> time_assignments;
   // If there are any, the update selects one key, and can_evaluate_intervals holds for the filter.
   std::vector<Guard> guards;
   // Parallel to the table's columns.

@@ -77,14 +77,14 @@ class PlanAnalysis {
     using enum SpeculationRole;
     SpeculationTraits traits{.role = choose_role()};
     // A query reads at a snapshot that precedes its calls.
-    traits.allows_nested_increments =
-        traits.role != kOrderDependent ||
-        (!plan_.takes_locks && !reads_clock_ && !reads_system_table_);
+    traits.allows_nested_increments = traits.role != kOrderDependent ||
+                                      (!plan_.takes_locks && !reads_clock_ && !reads_system_table_);
     if (traits.role == kIncrement || traits.role == kCompound) {
       traits.increment_count = increment_count_;
       traits.statement_hash = statement_hash_;
     }
-    traits.exclusive_increment_count = addition_count_ - std::min(addition_count_, traits.increment_count);
+    traits.exclusive_increment_count =
+        addition_count_ - std::min(addition_count_, traits.increment_count);
     traits.has_table_option =
         traits.role == kIncrement && has_speculation_option(*plan_.relations[0]);
     traits.is_single_increment =

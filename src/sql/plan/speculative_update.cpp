@@ -7,7 +7,8 @@
 namespace tessera {
 namespace {
 
-std::vector<bool> mark_changed_columns(const UpdateNode& update, const RelationDescriptor& relation) {
+std::vector<bool> mark_changed_columns(const UpdateNode& update,
+                                       const RelationDescriptor& relation) {
   std::vector<bool> is_changed(relation.columns.size());
   for (const Assignment& assignment : update.assignments)
     is_changed[assignment.column_index] = true;

@@ -174,7 +174,8 @@ uint64_t RequestStream::get_victim_rank() const {
   // A revalidation can be in a cycle with each other holder of its row. Aborting it ends them all.
   const bool is_revalidation = request_.operation == ShardOperation::kWithdrawIncrements;
   // The exclusive lock that a hidden increment has skipped could have prevented the cycle.
-  const bool is_hidden = session_.statement.options.hides_increments && !transaction.speculative_shard_ids.empty();
+  const bool is_hidden =
+      session_.statement.options.hides_increments && !transaction.speculative_shard_ids.empty();
   const Timestamp first_run_time = session_.statement.options.first_run_time;
   return (first_run_time != 0 ? first_run_time : transaction.start_time) |
          (is_ddl ? 0 : kOrdinaryVictimRank) |
@@ -397,7 +398,7 @@ void RequestStream::fill_request(proto::ExecuteRequest& request, bool holds_othe
   locking.set_subtransaction_id(options.subtransaction_id);
   locking.set_has_speculative_increments(!session_.transaction.speculative_shard_ids.empty());
   locking.set_has_hidden_increments(options.hides_increments &&
- locking.has_speculative_increments());
+                                    locking.has_speculative_increments());
   if (const LockMode mode = request_.relation_lock.mode; mode != LockMode::kRowExclusive) {
     locking.set_relation_lock_mode(static_cast<uint32_t>(mode));
   }

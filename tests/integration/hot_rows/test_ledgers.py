@@ -63,6 +63,7 @@ SHARING_FORMS = {
     "with": f"""WITH account AS ({INCREMENT} RETURNING id)
         {PASS_GATE} AND EXISTS (SELECT FROM account)""",
     "upsert": f"{UPSERT}; {PASS_GATE}",
+    "time_assignment": INCREMENT.replace("WHERE", ", updated_at = now() WHERE") + f"; {PASS_GATE}",
     "exception_block":
         f"DO $$ BEGIN {INCREMENT}; {PASS_GATE}; EXCEPTION WHEN others THEN RAISE; END $$",
     "after_a_handled_error": f"""DO $$ BEGIN
@@ -105,6 +106,10 @@ SCRIPTS = [
     " END $$",
     f"DO $$ BEGIN {DEPOSIT}; BEGIN {DEPOSIT}; PERFORM deposit(2, -1000);"
     " EXCEPTION WHEN check_violation THEN NULL; END; END $$",
+    f"""{DEPOSIT.replace("WHERE", ", updated_at = '2030-01-02' WHERE")};
+        {DEPOSIT.replace("WHERE", ", updated_at = '2030-01-01' WHERE")}; {DEPOSIT}""",
+    f"{UPSERT.format(amount=1)}, updated_at = excluded.updated_at",
+    f"{UPSERT.format(amount=1)}, updated_at = '2030-01-03'; {DEPOSIT} RETURNING updated_at",
     # The variables and the sequence return to their state at the last COMMIT.
     f"""DO $$ DECLARE total int := 0; steps int[] := '{{}}'; BEGIN FOR step IN 1..4 LOOP
         total := total + step; steps[step] := coalesce(steps[step], 0) + 1;
@@ -113,8 +118,6 @@ SCRIPTS = [
         COMMIT; END LOOP; {DEPOSIT}; END $$""",
     f"INSERT INTO numbers (number) VALUES (1), (2); {DEPOSIT}; {NUMBER}; SELECT lastval()",
 ]
-
-pytestmark = pytest.mark.cluster_options(shards=16)
 
 
 @pytest.fixture(name="ledger")
@@ -155,6 +158,18 @@ def check_shared_lock(ledger, send_transaction):
 def test_form_shares_the_lock(ledger, form):
     check_shared_lock(ledger, lambda amount: ledger.open_session().run_query(
         SHARING_FORMS[form].format(amount=amount)))
+
+
+def test_last_commit_sets_the_time(ledger):
+    def deposit(amount):
+        ledger.open_session().run_query(
+            SHARING_FORMS["time_assignment"].format(amount=amount).replace(
+                "now()", f"'2030-01-0{amount}'"))
+
+    # The deposit of 1 starts first, and commits last.
+    check_shared_lock(ledger, deposit)
+    assert ledger.open_session().fetch_value(
+        "SELECT updated_at::date::text FROM accounts WHERE id = 1") == "2030-01-01"
 
 
 def test_statement_group_shares_the_lock(ledger):

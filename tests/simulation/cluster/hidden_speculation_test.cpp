@@ -97,7 +97,7 @@ TEST_F(HiddenSpeculation, StepThatCanObserveTheOrderCausesOneRerun) {
   for (const char* step :
        {"PERFORM count(*) FROM bookings", "INSERT INTO bookings DEFAULT VALUES",
         "moment := clock_timestamp()", "RAISE NOTICE 'sold'", "DELETE FROM bookings WHERE id = 1",
-        "BEGIN NULL; EXCEPTION WHEN OTHERS THEN NULL; END", "SET work_mem = '8MB'"}) {
+        "BEGIN RAISE 'undone'; EXCEPTION WHEN OTHERS THEN NULL; END", "SET work_mem = '8MB'"}) {
     SCOPED_TRACE(step);
     create_routines(step);
     SqlClient& client = open_client(cluster_);

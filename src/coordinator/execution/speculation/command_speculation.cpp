@@ -10,8 +10,9 @@ Task<> restrict_speculation(TransactionSpeculation& speculation, const CompiledS
   if (control != nullptr && (control->kind == kCommit || control->kind == kRollback)) co_return;
   // The statements of a routine are examined one by one.
   const bool is_routine = command.call || command.find_node<ast::DoStatement>() != nullptr;
-  if (is_routine && speculation.allows_plan(command.call ? command.call->argument_plan->speculation
-                                                         : SpeculationTraits{SpeculationRole::kCompound}))
+  if (is_routine &&
+      speculation.allows_plan(command.call ? command.call->argument_plan->speculation
+                                           : SpeculationTraits{SpeculationRole::kCompound}))
     co_return;
   const bool is_undone_by_abort =
       is_routine || control != nullptr || command.find_node<ast::ExecuteStatement>() != nullptr;

@@ -21,7 +21,8 @@ void count_exclusive_increments(ExclusiveReason reason, size_t count) {
 }
 
 // `reason` is that of the writes which could have taken a claim.
-void count_exclusive_writes(const SpeculationTraits& traits, std::optional<ExclusiveReason> reason) {
+void count_exclusive_writes(const SpeculationTraits& traits,
+                            std::optional<ExclusiveReason> reason) {
   count_exclusive_increments(ExclusiveReason::kStatementForm, traits.exclusive_increment_count);
   if (reason) count_exclusive_increments(*reason, traits.increment_count);
 }

@@ -81,7 +81,8 @@ class TransactionSpeculation {
   // Whether a plan with `traits` can start without require_exclusive_locks.
   [[nodiscard]] bool allows_plan(const SpeculationTraits& traits) const;
   // Returns whether the next statement speculates, and counts its increments otherwise.
-  bool try_speculate(const StatementPlan& plan, const StatementContext& level, bool is_last_statement);
+  bool try_speculate(const StatementPlan& plan, const StatementContext& level,
+                     bool is_last_statement);
   // The same without counting. Returns nothing if the statement, which has increments, speculates.
   std::optional<ExclusiveReason> find_exclusive_reason(const StatementPlan& plan,
                                                        const StatementContext& level,
@@ -105,9 +106,9 @@ class TransactionSpeculation {
   // True after that has thrown. Increments can then be missing, so the transaction must abort.
   [[nodiscard]] bool has_failed_revalidation() const { return is_revalidating_; }
 
-  // Precedes the rollback of a routine's subtransaction, at whose start has_window was `had_window`.
-  // No lock protects the handled error. So it ends a window that has started in the subtransaction,
-  // and depends on the order of an earlier one.
+  // Precedes the rollback of a routine's subtransaction, at whose start has_window was
+  // `had_window`. No lock protects the handled error. So it ends a window that has started in the
+  // subtransaction, and depends on the order of an earlier one.
   void record_handled_error(bool had_window);
 
   // Follows each batch of results of a statement for which try_speculate was true.

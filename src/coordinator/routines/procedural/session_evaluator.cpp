@@ -38,7 +38,7 @@ Task<Value> SessionEvaluator::evaluate_expression(const Expression& expression) 
     };
     // A running plan evaluates the condition of a trigger or a step of an aggregate.
     if (session_.statement->routine != nullptr && session_.statement->plan == nullptr)
- allows_increments = true;
+      allows_increments = true;
     allows_increments &= !reads_clock;
     co_return co_await evaluate_session_expression(expression, {}, context_);
   }

@@ -231,7 +231,8 @@ Task<> verify_returned_values(SessionContext& session, RelationId id, SequenceRa
   }
 }
 
-void record_taken_value(SessionSequenceValues& values, const std::shared_ptr<SequenceRange>& range) {
+void record_taken_value(SessionSequenceValues& values,
+                        const std::shared_ptr<SequenceRange>& range) {
   using TakenValues = SessionSequenceValues::TakenValues;
   auto entry = std::ranges::find(values.taken_values, range, &TakenValues::range);
   if (entry == values.taken_values.end()) entry = values.taken_values.insert(entry, {range});
@@ -353,7 +354,8 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
         continue;
       }
       if (has_returned_values) co_await verify_returned_values(session, id, *range);
-      if (range->next_index == range->end_index && !co_await reserve_values(session, sequence, *range)) {
+      if (range->next_index == range->end_index &&
+          !co_await reserve_values(session, sequence, *range)) {
         session.loop.descriptor_cache.invalidate_descriptor(sequence.relation);
         continue;
       }

@@ -140,7 +140,8 @@ class GroupRun {
 
   // Returns the savepoint id of the undo, or nothing after an error, which the first statement then
   // finds again. The members take their locks in no order, so none may wait for one.
-  Task<std::optional<uint32_t>> try_begin_attempt(std::span<const std::shared_ptr<Portal>> portals) {
+  Task<std::optional<uint32_t>> try_begin_attempt(
+      std::span<const std::shared_ptr<Portal>> portals) {
     // The members share one statement, so all of their increments take claims or none does.
     bool has_increment = false;
     for (const std::shared_ptr<Portal>& portal : portals) {

@@ -48,6 +48,11 @@ IncrementAction IncrementEvaluator::decide_increment(std::span<const Value> scan
     increment[update_.changes[index].column_index] = std::move(amount);
     value = std::move(new_value);
   }
+  for (const auto& [column_index, expression] : update_.time_assignments) {
+    row[column_index] = evaluate_expression(*expression, scanned_row, context_);
+    if (row[column_index].is_null()) return IncrementAction::kLockExclusively;
+    increment[column_index] = make_assignment(row[column_index].get_integer());
+  }
   check_row_constraints(relation_, node_.check_constraints, row, context_);
 
   // The transaction's later reads add the increment to its snapshot, and must see a valid row.

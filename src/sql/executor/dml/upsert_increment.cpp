@@ -23,8 +23,8 @@ Task<IncrementAction> increment_conflicting_row(const InsertNode& insert, ShardI
     both_rows = outcomes.current;
     both_rows.insert(both_rows.end(), row.begin(), row.end());
     evaluator.begin_row();
-    try_compute_on_loop(context,
-                        [&] { action = evaluator.decide_increment(both_rows, outcomes, increment); });
+    try_compute_on_loop(
+        context, [&] { action = evaluator.decide_increment(both_rows, outcomes, increment); });
     return action;
   };
   const IncrementedRow request{.shard_id = shard_id,

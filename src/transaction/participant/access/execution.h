@@ -118,9 +118,7 @@ class Execution final : public ShardAccess {
                                       IncrementCallback decide_increment) override {
     return increments_.increment_row(row, decide_increment);
   }
-  bool can_speculate() override {
-    return context_.request.run_program().allows_speculation();
-  }
+  bool can_speculate() override { return context_.request.run_program().allows_speculation(); }
   [[nodiscard]] bool scans_outdated_versions() const override {
     return reader_.scans_outdated_versions();
   }

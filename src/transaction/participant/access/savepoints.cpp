@@ -64,6 +64,11 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
     co_await context.yield_if_needed();
     context.check_target(target);
   }
+  // The rollback ends the transaction's window, so lock probes no longer wait for it.
+  if (!context.request.locking().has_speculative_increments()) {
+    transaction.requests.speculative_locks.clear();
+    transaction.requests.has_speculative_locks = false;
+  }
   if (keeps_locks) co_return transaction.writes.restore_totals(mark.writes);
   for (; log.upgrades.size() > mark.upgrade_count; log.upgrades.pop_back()) {
     log.upgrades.back().first->downgrade_lock(transaction, log.upgrades.back().second);

@@ -27,7 +27,9 @@ void IncrementMerger::prepare_increment(const proto::RowWrite& write, Transactio
 void IncrementMerger::commit_increment(const proto::RowWrite& write, TransactionId id,
                                        Timestamp timestamp) {
   const auto entry = open_backlog(write);
-  entry->second.committed.emplace(timestamp, write.increment());
+  Increment increment = decode_row(write.increment());
+  set_assignment_order(increment, timestamp, id);
+  encode_row(increment, entry->second.committed.emplace(timestamp, std::string())->second);
   merge_backlog(entry, id);
 }
 
@@ -43,11 +45,12 @@ void IncrementMerger::merge_backlog(Backlogs::iterator entry, TransactionId id) 
   if (own != prepared.end()) prepared.erase(own);
   const Timestamp limit = prepared.empty() ? kMaxTimestamp : prepared.front().second;
   std::string version;
+  IncrementSum sum;
   auto next = committed.begin();
   while (next != committed.end() && next->first < limit) {
     const Timestamp timestamp = next->first;
     for (; next != committed.end() && next->first == timestamp; ++next) {
-      add_increment(merged_row, decode_row(next->second));
+      sum.add_to_row(merged_row, decode_row(next->second));
     }
     version.clear();
     encode_row(merged_row, version);
@@ -57,12 +60,13 @@ void IncrementMerger::merge_backlog(Backlogs::iterator entry, TransactionId id) 
   if (prepared.empty()) backlogs_.erase(entry);
 }
 
-Row IncrementMerger::compute_committed_row(RelationId relation_id, std::string_view key) const {
+Row IncrementMerger::compute_committed_row(RelationId relation_id, std::string_view key,
+                                           IncrementSum& sum) const {
   const auto found = backlogs_.find(KeyView(relation_id, key));
   TESSERA_CHECK(found != backlogs_.end(), "a row of shard {} has no prepared increment", shard_id_);
   Row row = found->second.merged_row;
   for (const auto& [timestamp, increment] : found->second.committed) {
-    add_increment(row, decode_row(increment));
+    sum.add_to_row(row, decode_row(increment));
   }
   return row;
 }

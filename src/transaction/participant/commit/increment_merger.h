@@ -35,8 +35,10 @@ class IncrementMerger {
   void commit_increment(const proto::RowWrite& write, TransactionId id, Timestamp timestamp);
   void abort_increment(const proto::RowWrite& write, TransactionId id);
 
-  // Returns the row with all committed increments. It must have a prepared one.
-  [[nodiscard]] Row compute_committed_row(RelationId relation_id, std::string_view key) const;
+  // Returns the row with all committed increments. It must have a prepared one. `sum` adds those
+  // that are not in the store.
+  [[nodiscard]] Row compute_committed_row(RelationId relation_id, std::string_view key,
+                                          IncrementSum& sum) const;
   // Returns the number of the row's committed increments that are not in the store.
   [[nodiscard]] size_t count_unmerged_increments(RelationId relation_id,
                                                  std::string_view key) const;

@@ -74,8 +74,9 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
 void restore_increment(const IncrementMerger& merger, const proto::RowWrite& write,
                        ShardTransaction& transaction, RowEntry& row) {
   if (!row.escrow) {
-    row.escrow =
-        std::make_unique<EscrowRow>(merger.compute_committed_row(write.relation_id(), write.key()));
+    IncrementSum sum;
+    const Row committed_row = merger.compute_committed_row(write.relation_id(), write.key(), sum);
+    row.escrow = std::make_unique<EscrowRow>(committed_row, sum);
   }
   TESSERA_CHECK(row.escrow->add_pending_increment(transaction.id, 0, decode_row(write.increment())),
                 "transaction {} has two increments of one row", transaction.id);
@@ -502,7 +503,7 @@ void ShardParticipant::record_commit(const ShardTransaction& transaction,
   if (!transaction.writes.has_increments()) return;
   environment_.clock.observe_timestamp(commit_timestamp);
   for (const auto& row : transaction.locks.rows) {
-    if (row->second.escrow) row->second.escrow->record_commit(transaction.id);
+    if (row->second.escrow) row->second.escrow->record_commit(transaction.id, commit_timestamp);
   }
 }
 

@@ -11,7 +11,7 @@ namespace {
 void extend_bound(Row& bound, Increment& extreme, const Increment& total, int sign) {
   for (size_t index = 0; index < total.size(); ++index) {
     const Value& amount = total[index];
-    if (amount.is_null()) continue;
+    if (amount.is_null() || is_assignment(amount)) continue;
     const Value previous = index < extreme.size() && !extreme[index].is_null()
                                ? extreme[index]
                                : subtract_amounts(amount, amount);
@@ -109,11 +109,13 @@ void EscrowRow::restore_increments(TransactionId id,
     add_step(reservations_[id], step.command_id(), decode_row(step.total()));
 }
 
-void EscrowRow::record_commit(TransactionId id) {
+void EscrowRow::record_commit(TransactionId id, Timestamp commit_timestamp) {
   const auto own = reservations_.find(id);
   if (own == reservations_.end()) return;
   own->second.is_committed = true;
-  add_increment(logged_, own->second.steps.back().total);
+  Increment& total = own->second.steps.back().total;
+  set_assignment_order(total, commit_timestamp, id);
+  logged_sum_.add_to_row(logged_, total);
 }
 
 void EscrowRow::release_increments(TransactionId id) {
@@ -124,7 +126,7 @@ void EscrowRow::release_increments(TransactionId id) {
   subtract_increment(highest_, reservation.highest_total);
   if (reservation.is_committed) {
     for (Row* row : {&committed_, &lowest_, &highest_}) {
-      add_increment(*row, reservation.steps.back().total);
+      committed_sum_.add_to_row(*row, reservation.steps.back().total);
     }
   }
   reservations_.erase(own);

@@ -28,8 +28,11 @@ struct RowBounds {
 // the lock has advanced the clock, so it is in every snapshot that has a later increment.
 class EscrowRow {
  public:
-  explicit EscrowRow(const Row& committed_row)
-      : committed_(committed_row),
+  // `sum` has added those increments of `committed_row` that a pending one can still precede.
+  explicit EscrowRow(const Row& committed_row, const IncrementSum& sum = {})
+      : committed_sum_(sum),
+        logged_sum_(sum),
+        committed_(committed_row),
         logged_(committed_row),
         lowest_(committed_row),
         highest_(committed_row) {}
@@ -67,7 +70,7 @@ class EscrowRow {
   void restore_increments(TransactionId id, const proto::MigratedTransaction::Escrow& saved);
 
   // Call it just before appending the entry that commits the increments of `id`.
-  void record_commit(TransactionId id);
+  void record_commit(TransactionId id, Timestamp commit_timestamp);
   // Ends the increments of `id`, which have aborted unless record_commit was called.
   void release_increments(TransactionId id);
   // Removes the increments that `id` has made since `command_id`.
@@ -90,6 +93,9 @@ class EscrowRow {
   void add_step(Reservation& reservation, uint32_t command_id, Increment total);
 
   Row missing_values_;
+  // Neither the releases nor the log follow the order of the commit timestamps.
+  IncrementSum committed_sum_;
+  IncrementSum logged_sum_;
   // With the increments of the transactions that have released the lock.
   Row committed_;
   // With the increments whose commit has been appended to the log.
