@@ -163,6 +163,7 @@ class SessionTransaction {
   Task<> yield_thread();
 
   void throw_if_canceled() const;
+  [[nodiscard]] const SqlError* find_cancellation() const { return cancellation_.get(); }
   [[nodiscard]] bool is_canceled() const { return cancellation_ != nullptr; }
   [[nodiscard]] const SessionSettings& get_settings() const { return settings_; }
 

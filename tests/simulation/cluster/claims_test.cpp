@@ -170,7 +170,8 @@ TEST_F(Claims, FailureOnTheCommittedRowDoesNotWaitForAnOpenRestock) {
 
 TEST_F(Claims, SaleSeesAnAcknowledgedRestockThatIsStillPrepared) {
   create_stock(0);
-  const Transaction restock = begin_with(make_deposit(find_account(1)), "");
+  const Transaction restock = begin_with(
+      fmt::format("UPDATE accounts SET note = 'a' WHERE id = {}", find_account(1).id), "");
   end_with(restock, "UPDATE stock SET available = available + 5 WHERE id = 1");
   end_with(restock, "COMMIT");
   // The shard of `stock` cannot log the outcome.

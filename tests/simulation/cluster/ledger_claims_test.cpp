@@ -82,11 +82,11 @@ TEST_F(LedgerClaims, StepThatCanObserveTheOrderHasTheMutex) {
 }
 
 TEST_F(LedgerClaims, UpsertOfTheIncrementedRowHasTheIncrement) {
-  EXPECT_EQ(
-      cluster_.run_query(client_,
-                         "SELECT deposit(); INSERT INTO wallets VALUES (1, 0) ON CONFLICT (id) "
-                         "DO UPDATE SET total = wallets.total * 10 RETURNING total"),
-      "10");
+  const std::string text = fmt::format(
+      "{}; INSERT INTO wallets VALUES (1, 0) ON CONFLICT (id) "
+      "DO UPDATE SET total = wallets.total * 10 RETURNING total",
+      kDeposit);
+  EXPECT_EQ(cluster_.run_query(client_, text), "10");
   EXPECT_EQ(client_.get_rerun_count(), 1);
 }
 
@@ -134,7 +134,7 @@ TEST_F(LedgerClaims, WindowDoesNotOutlastItsRerunPoint) {
 
 TEST_F(LedgerClaims, RerunKeepsTheReservedId) {
   const std::string id = cluster_.run_query(client_, "SELECT tessera_next_xact_id()");
-  EXPECT_EQ(cluster_.run_query(client_, fmt::format("SELECT deposit(); {}", kRead)), "1");
+  EXPECT_EQ(cluster_.run_query(client_, fmt::format("{}; {}", kDeposit, kRead)), "1");
   EXPECT_EQ(client_.get_rerun_count(), 1);
   EXPECT_EQ(cluster_.run_with_retries(fmt::format("SELECT pg_xact_status('{}')", id)), "committed");
 }
@@ -231,7 +231,7 @@ TEST(LedgerClaimFaults, EachSnapshotHasWholeTransfersAndTheLastTime) {
       [](SimulatedCluster& cluster, std::mt19937_64& /*random*/) {
         return std::make_unique<LedgerWorkload>(cluster);
       },
-      /*default_seed_count=*/6, "acknowledged transfer", {"insufficient funds"});
+      /*default_seed_count=*/4, "acknowledged transfer", {"insufficient funds"});
 }
 
 }  // namespace

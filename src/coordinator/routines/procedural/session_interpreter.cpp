@@ -143,7 +143,13 @@ Task<> SessionInterpreter::undo_run(const SqlError& error) {
   session_evaluator_.reload_settings();
 }
 
-void SessionInterpreter::translate_error(SqlError& error) const { convert_to_client_error(error); }
+void SessionInterpreter::translate_error(SqlError& error) const {
+  // No handler runs after a cancellation, so the client must not get an error that one would catch.
+  if (const SqlError* cancellation = session_.transaction.find_cancellation();
+      cancellation != nullptr && has_subtransaction())
+    error = *cancellation;
+  convert_to_client_error(error);
+}
 
 Task<> SessionInterpreter::report_raise(Raise::Level level, SqlError& report) {
   if (level == Raise::Level::kException) {
