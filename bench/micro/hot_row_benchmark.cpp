@@ -21,7 +21,11 @@ constexpr Duration kMaxDuration = 10s;
 constexpr Duration kClientRoundTrip = 200us;
 constexpr Duration kBlockingDelay = 500us;
 
-enum class Load : uint8_t { kCheckout, kTransfer, kAutocommit, kCall };
+// The marketplace mix has 2 transfers for 1.26 checkouts of its hottest listing.
+constexpr double kMixTransferShare = 2 / 3.26;
+
+// kMix counts only its checkouts, whose seller is the hottest one of its transfers.
+enum class Load : uint8_t { kCheckout, kMix, kTransfer, kAutocommit, kCall };
 
 class HotRowRun {
  public:
@@ -79,22 +83,30 @@ class HotRowRun {
     if (load == Load::kAutocommit) return {make_update(0)};
     if (load == Load::kCall) return {fmt::format("CALL checkout({})", ++order_count_)};
     if (load == Load::kTransfer) {
-      return {"BEGIN", make_update(sellers_(random_)), make_update(sellers_(random_)), "COMMIT"};
+      return {"BEGIN", make_update(1 + sellers_(random_)), make_update(1 + sellers_(random_)),
+              "COMMIT"};
     }
     return {"BEGIN", make_update(0), fmt::format("INSERT INTO orders VALUES ({})", ++order_count_),
             make_update(1), "COMMIT"};
   }
 
   Task<> run_client(SqlClient& client, Load load) {
-    for (std::vector<std::string> statements = draw_statements(load);;) {
+    while (true) {
+      while (load == Load::kMix && std::bernoulli_distribution(kMixTransferShare)(random_))
+        co_await run_transaction(client, draw_statements(Load::kTransfer));
+      co_await run_transaction(client, draw_statements(load));
+      ++commit_count_;
+    }
+  }
+
+  static Task<> run_transaction(SqlClient& client, std::vector<std::string> statements) {
+    while (true) {
       try {
         for (const std::string& statement : statements) {
           co_await client.get_loop().sleep_for(kClientRoundTrip);
           co_await client.execute_query(statement);
         }
-        ++commit_count_;
-        statements = draw_statements(load);
-        continue;
+        co_return;
       } catch (const SqlError& error) {
         if (error.sqlstate != SqlState::kDeadlockDetected) throw;
       }
@@ -104,7 +116,7 @@ class HotRowRun {
 
   SimulatedCluster cluster_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
-  absl::zipf_distribution<int> sellers_{kSellerCount, 1.001};
+  absl::zipf_distribution<int> sellers_{kSellerCount - 1, 1.001};
   uint64_t order_count_ = 0;
   int commit_count_ = 0;
 };
@@ -116,15 +128,16 @@ int main(int argument_count, char** arguments) {
   using namespace tessera;  // NOLINT(google-build-using-namespace)
   spdlog::set_level(spdlog::level::off);
   const int client_count = argument_count > 1 ? std::stoi(arguments[1]) : kDefaultClientCount;
-  fmt::print("commits/s with {} clients\n{:>10} {:>11} {:>9} {:>11} {:>9}\n", client_count,
-             "round trip", "one listing", "transfers", "autocommit", "CALL");
+  fmt::print("commits/s with {} clients\n{:>10} {:>11} {:>10} {:>9} {:>11} {:>9}\n", client_count,
+             "round trip", "one listing", "in the mix", "transfers", "autocommit", "CALL");
   for (const Duration round_trip : {200us, 1000us, 3000us}) {
     const auto measure_load = [&](Load load) {
       return HotRowRun(round_trip, argument_count > 2 ? arguments[2] : "")
           .measure_load(load, client_count);
     };
-    fmt::print("{:>7} us {:>11.0f} {:>9.0f} {:>11.0f} {:>9.0f}\n", round_trip / 1us,
-               measure_load(Load::kCheckout), measure_load(Load::kTransfer),
-               measure_load(Load::kAutocommit), measure_load(Load::kCall));
+    fmt::print("{:>7} us {:>11.0f} {:>10.0f} {:>9.0f} {:>11.0f} {:>9.0f}\n", round_trip / 1us,
+               measure_load(Load::kCheckout), measure_load(Load::kMix),
+               measure_load(Load::kTransfer), measure_load(Load::kAutocommit),
+               measure_load(Load::kCall));
   }
 }
