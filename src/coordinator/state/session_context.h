@@ -76,7 +76,7 @@ struct SessionContext final : SessionServices {
   DeferredEvents deferred_events{*this};
   SessionNotifications notifications{*this};
   AdvisoryLocks advisory_locks{loop, transaction, settings};
-  AccessShareLocks access_share_locks{loop, transaction, settings};
+  AccessShareLocks access_share_locks{loop, transaction};
   // The innermost level of the stack of running statements. Never null.
   StatementContext* statement = &client_statement_;
   // The table locks of the innermost running statement, or null.

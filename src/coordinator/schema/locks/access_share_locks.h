@@ -30,9 +30,8 @@ namespace tessera {
 // other lock, the session ignores older cache entries: see record_wait.
 class AccessShareLocks {
  public:
-  AccessShareLocks(LoopContext& loop, SessionTransaction& transaction,
-                   const SessionSettings& settings)
-      : loop_(loop), transaction_(transaction), settings_(settings) {}
+  AccessShareLocks(LoopContext& loop, SessionTransaction& transaction)
+      : loop_(loop), transaction_(transaction) {}
 
   // Returns false if a table needs lock_tables. All three throw 40001 if a lock has been revoked:
   // see RelationDescriptor::lock_revocation_count.
@@ -147,7 +146,6 @@ class AccessShareLocks {
 
   LoopContext& loop_;
   SessionTransaction& transaction_;
-  const SessionSettings& settings_;
   // In order of acquisition.
   std::vector<TableLock> locks_;
   // Those of `locks_`, in the same order.

@@ -1,5 +1,7 @@
 #include "coordinator/schema/locks/queued_lock_request.h"
 
+#include <ranges>
+
 #include "coordinator/schema/locks/lock_announcements.h"
 
 namespace tessera {
