@@ -76,7 +76,7 @@ struct SessionContext final : SessionServices {
   DeferredEvents deferred_events{*this};
   SessionNotifications notifications{*this};
   AdvisoryLocks advisory_locks{loop, transaction, settings};
-  AccessShareLocks access_share_locks{loop, transaction, settings};
+  AccessShareLocks access_share_locks{loop, transaction};
   // The innermost level of the stack of running statements. Never null.
   StatementContext* statement = &client_statement_;
   // The table locks of the innermost running statement, or null.
@@ -109,9 +109,12 @@ struct SessionContext final : SessionServices {
   [[nodiscard]] std::optional<int64_t> find_copy_ordinal(size_t skipped_count) const override {
     return copy_ordinals != nullptr ? copy_ordinals->find_ordinal(skipped_count) : std::nullopt;
   }
+  void record_write(const StatementPlan& plan, bool is_increment, bool is_locked) override;
   Task<> run_statement_events(StatementEvents events) override;
   Task<std::vector<size_t>> find_excluded_rows(DescriptorPtr table, uint32_t position,
                                                std::string operations) override;
+
+  void record_builtin_call(const SessionFunction& function, std::span<const Value> arguments);
 
   StatementContext client_statement_;
   uint64_t irreversible_call_count_ = 0;

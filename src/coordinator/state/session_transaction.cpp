@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "coordinator/schema/catalog/catalog_store.h"
+#include "coordinator/schema/locks/queued_lock_request.h"
 #include "types/time_zone.h"
 
 namespace tessera {
@@ -52,9 +53,7 @@ SessionTransaction::StatementScope::~StatementScope() {
   owner_.is_in_statement_ = false;
   owner_.get_id_reservation().end_client_statement();
   owner_.has_lowered_isolation_level_ = false;
-  if (!owner_.cancellation_) return;
-  owner_.client_.set_interruption(nullptr);
-  owner_.cancellation_.reset();
+  if (owner_.cancellation_) owner_.clear_cancellation();
 }
 
 SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& settings,
@@ -65,6 +64,7 @@ SessionTransaction::SessionTransaction(LoopContext& loop, SessionSettings& setti
       client_(client),
       transaction_(loop.transaction_driver->create_transaction()) {
   transaction_->set_blocked_probe_listener([this] { speculation_.yield_to_probe(); });
+  transaction_->set_deadlock_probe_listener([this] { record_blocked_waiter(); });
 }
 
 void SessionTransaction::update_timestamps() {
@@ -77,7 +77,7 @@ void SessionTransaction::update_timestamps() {
 FormatContext SessionTransaction::get_format_context() const {
   const SettingValues& values = settings_.get_values();
   return {.time_zone = values.time_zone,
-          .transaction_timestamp = transaction_timestamp_.value_or(statement_timestamp_),
+          .transaction_timestamp = get_transaction_timestamp(),
           .extra_float_digits = values.extra_float_digits,
           .styles = values.styles,
           .zone_abbreviation = values.zone_abbreviation,
@@ -116,8 +116,13 @@ IsolationLevel SessionTransaction::get_isolation_level() const {
 
 void SessionTransaction::begin_statement(bool is_last_statement,
                                          std::optional<IsolationLevel> level) {
-  begin_statement(is_last_statement, level.value_or(get_isolation_level()),
-                  settings_.get_values().lock_timeout);
+  begin_statement(is_last_statement, level.value_or(get_isolation_level()), get_lock_timeout());
+}
+
+Duration SessionTransaction::get_lock_timeout() const {
+  const Duration timeout = settings_.get_values().lock_timeout;
+  if (queued_request_ == nullptr || timeout == Duration::zero()) return timeout;
+  return std::max<Duration>(timeout - queued_request_->get_wait_duration(), 1ms);
 }
 
 void SessionTransaction::begin_statement_without_waits() {
@@ -130,19 +135,27 @@ void SessionTransaction::begin_statement(bool is_last_statement, IsolationLevel 
   speculation_.throw_if_yielding();
   has_started_ = true;
   settings_.mark_query_started();
+  // A statement that commits by itself never runs again.
+  const uint32_t rerun_savepoint_id = is_last_statement && !speculation_.hides_increments()
+                                          ? 0
+                                          : speculation_.get_rerun_savepoint_id();
   transaction_->begin_statement(
       {.isolation_level = level,
        .is_last_statement = is_last_statement,
        .lock_timeout = lock_timeout,
-       .savepoint_id = std::max(savepoint_id_, undo_savepoint_id_),
+       .savepoint_id = std::max({savepoint_id_, undo_savepoint_id_, rerun_savepoint_id}),
        .subtransaction_id = subtransaction_id_,
        .allows_parallel_commit = settings_.get_values().allows_parallel_commit,
-       .has_hidden_increments = speculation_.has_hidden_increments(),
+       .hides_increments = speculation_.hides_increments(),
        .first_run_time = speculation_.get_first_run_time()});
 }
 
 void SessionTransaction::resume_statement(const StatementRecord& state) {
-  transaction_->resume_statement(state);
+  // A nested statement can have made the transaction interactive, or its first hidden increment.
+  StatementRecord resumed = state;
+  resumed.options.hides_increments = speculation_.hides_increments();
+  resumed.allows_speculation &= speculation_.hides_increments();
+  transaction_->resume_statement(resumed);
   // The undo of a nested statement has cleared the driver's cancellation.
   if (cancellation_) transaction_->cancel_statement(*cancellation_);
 }
@@ -247,12 +260,29 @@ Task<> SessionTransaction::commit_transaction() {
 }
 
 void SessionTransaction::abort_transaction() {
+  const uint32_t rerun_savepoint_id = speculation_.get_rerun_savepoint_id();
+  has_rerun_rollback_ = speculation_.is_beginning_rerun() && rerun_savepoint_id != 0 &&
+                        transaction_->has_transaction_id();
   speculation_.end_transaction(/*is_commit=*/false);
   transaction_timestamp_.reset();
   cache_validation_.end_transaction();
   replaces_catalog_ = false;
-  has_started_ = false;
-  transaction_->abort_transaction();
+  has_started_ = has_rerun_rollback_;
+  if (!has_rerun_rollback_) return transaction_->abort_transaction();
+  transaction_->discard_speculative_increments(/*kept_count=*/0);
+  transaction_->start_rollback(rerun_savepoint_id);
+}
+
+Task<> SessionTransaction::wait_before_rerun() {
+  if (cancellation_ && cancellation_->cause == ErrorCause::kRerun) clear_cancellation();
+  if (std::exchange(has_rerun_rollback_, false)) co_await transaction_->finish_rollback();
+  co_await transaction_->wait_for_releases();
+  throw_if_canceled();
+}
+
+void SessionTransaction::clear_cancellation() {
+  client_.set_interruption(nullptr);
+  cancellation_.reset();
 }
 
 void SessionTransaction::cancel_statement(SqlError error) {
@@ -263,6 +293,7 @@ void SessionTransaction::cancel_statement(SqlError error) {
   if (separate_transaction_) separate_transaction_->cancel_statement(*cancellation_);
   client_.set_interruption(cancellation_.get());
   canceled_.notify_all();
+  wake_session();
 }
 
 Task<> SessionTransaction::sleep_for(Duration duration) {
@@ -276,6 +307,12 @@ Task<> SessionTransaction::wait_on_queue(WaitQueue& queue) {
   constexpr Duration kCancellationPollInterval = 10ms;
   co_await queue.wait_for_notification(loop_.event_loop,
                                        loop_.event_loop.get_time() + kCancellationPollInterval);
+  throw_if_canceled();
+}
+
+Task<> SessionTransaction::wait_for_wakeup(TimePoint deadline) {
+  throw_if_canceled();
+  co_await wakeup_.wait_for_notification(loop_.event_loop, deadline);
   throw_if_canceled();
 }
 

@@ -48,6 +48,9 @@ class SessionTransaction {
   FunctionContext create_function_context();
   [[nodiscard]] int64_t get_statement_timestamp() const { return statement_timestamp_; }
   void set_statement_timestamp(int64_t timestamp) { statement_timestamp_ = timestamp; }
+  [[nodiscard]] int64_t get_transaction_timestamp() const {
+    return transaction_timestamp_.value_or(statement_timestamp_);
+  }
   void set_transaction_timestamp(int64_t timestamp) { transaction_timestamp_ = timestamp; }
   // Follows a statement of a routine. The next one shares only the cancellation and the timeout.
   void end_nested_statement() {
@@ -143,6 +146,8 @@ class SessionTransaction {
   // Both end the transaction, also when they throw. Its executions must have been destroyed.
   Task<> commit_transaction();
   void abort_transaction();
+  // Follows TransactionSpeculation::begin_rerun. Returns when the shards have undone the last run.
+  Task<> wait_before_rerun();
 
   void cancel_statement(SqlError error);
   // Throws if the client statement is canceled before `duration` has passed.
@@ -154,15 +159,31 @@ class SessionTransaction {
   Task<QuorumValues> wait_for_bound(RoundNumber round) {
     return transaction_->get_order().wait_for_bound(round, &cancellation_);
   }
+  // Returns after wake_session or at `deadline`. Throws if the statement is canceled.
+  Task<> wait_for_wakeup(TimePoint deadline);
+  void wake_session() { wakeup_.notify_all(); }
+  // Another transaction waits for a lock of this session, or is about to. Calls wake_session.
+  void record_blocked_waiter() {
+    ++blocked_waiter_count_;
+    wake_session();
+  }
+  [[nodiscard]] uint64_t get_blocked_waiter_count() const { return blocked_waiter_count_; }
+  // The request for a table lock that the statement is waiting for, or null.
+  [[nodiscard]] const QueuedLockRequest* get_queued_request() const { return queued_request_; }
+  void set_queued_request(const QueuedLockRequest* request) { queued_request_ = request; }
+  // Returns lock_timeout, less the time for which that request has waited on the loop.
+  [[nodiscard]] Duration get_lock_timeout() const;
   // Lets other sessions run, and throws if the client statement is canceled by then.
   Task<> yield_thread();
 
   void throw_if_canceled() const;
+  [[nodiscard]] const SqlError* find_cancellation() const { return cancellation_.get(); }
   [[nodiscard]] bool is_canceled() const { return cancellation_ != nullptr; }
   [[nodiscard]] const SessionSettings& get_settings() const { return settings_; }
 
  private:
   void begin_statement(bool is_last_statement, IsolationLevel level, Duration lock_timeout);
+  void clear_cancellation();
 
   LoopContext& loop_;
   SessionSettings& settings_;
@@ -176,6 +197,8 @@ class SessionTransaction {
   // Not null while run_plan_separately runs.
   std::unique_ptr<DistributedTransaction> separate_transaction_;
   bool has_started_ = false;
+  // A rollback has replaced the last abort: see TransactionSpeculation::get_rerun_savepoint_id.
+  bool has_rerun_rollback_ = false;
   uint32_t savepoint_id_ = 0;
   uint32_t subtransaction_id_ = 0;
   uint32_t undo_savepoint_id_ = 0;
@@ -186,6 +209,9 @@ class SessionTransaction {
   uint64_t statement_number_ = 0;
   std::unique_ptr<SqlError> cancellation_;
   WaitQueue canceled_;
+  WaitQueue wakeup_;
+  uint64_t blocked_waiter_count_ = 0;
+  const QueuedLockRequest* queued_request_ = nullptr;
 };
 
 }  // namespace tessera

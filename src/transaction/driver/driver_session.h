@@ -154,8 +154,9 @@ struct DriverSession {
   std::span<const LockToken> lock_tokens;
   // Null until the first abort or group member.
   std::shared_ptr<PendingAborts> pending_aborts;
-  // Can be empty.
+  // Both can be empty.
   std::function<void()> blocked_probe_listener{};
+  std::function<void()> deadlock_probe_listener{};
   RealTimeOrder order{context.loop, context.cluster_view.get_quorum()};
 
   [[nodiscard]] RoundPriority get_round_priority() const {

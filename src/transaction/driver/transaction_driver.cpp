@@ -260,7 +260,13 @@ class DriverTransaction final : public DistributedTransaction {
     return ++transaction.definition_count;
   }
 
-  void allow_speculation() override { session_.statement.allows_speculation = true; }
+  void allow_speculation(bool is_allowed) override {
+    session_.statement.allows_speculation = is_allowed;
+  }
+
+  void discard_speculative_increments(size_t kept_count) override {
+    session_.transaction.speculative_shard_ids.resize(kept_count);
+  }
 
   [[nodiscard]] size_t count_speculative_increments() const override {
     return session_.transaction.speculative_shard_ids.size();
@@ -268,6 +274,10 @@ class DriverTransaction final : public DistributedTransaction {
 
   void set_blocked_probe_listener(std::function<void()> listener) override {
     session_.blocked_probe_listener = std::move(listener);
+  }
+
+  void set_deadlock_probe_listener(std::function<void()> listener) override {
+    session_.deadlock_probe_listener = std::move(listener);
   }
 
   // All shards withdraw at once. Otherwise two transactions that share two rows would deadlock.

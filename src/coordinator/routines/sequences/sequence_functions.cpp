@@ -195,6 +195,7 @@ Task<bool> reserve_values(SessionContext& session, const Sequence& sequence, Seq
   range.base = state[1].get_integer();
   range.end_index = state[2].get_integer();
   range.next_index = range.end_index - size;
+  range.returned_end_index = 0;
   co_return true;
 }
 
@@ -209,8 +210,12 @@ Task<bool> refill_range(SessionContext& session, const Sequence& sequence, Seque
   if (!range.is_empty()) {
     const Row state = co_await run_state_plan(
         session, session.loop.catalog_plans.select_sequence_state, sequence.relation->id, {});
-    if (state.empty() || state[0].get_integer() != range.reset_count)
+    if (state.empty() || state[0].get_integer() != range.reset_count) {
       range.next_index = range.end_index;
+    } else if (range.has_returned_values() && state[2].get_integer() != range.end_index) {
+      // Another loop has reserved a later value.
+      range.next_index = range.returned_end_index;
+    }
   }
   if (range.is_empty() && !co_await reserve_values(session, sequence, range)) co_return false;
   range.verified_entry = sequence.relation;
@@ -221,6 +226,17 @@ Task<> wait_for_refill(SessionContext& session, SequenceRange& range) {
   ++range.waiter_count;
   const absl::Cleanup end_wait = [&range] { --range.waiter_count; };
   co_await session.transaction.wait_on_queue(range.released);
+}
+
+void record_taken_value(SessionSequenceValues& values,
+                        const std::shared_ptr<SequenceRange>& range) {
+  using TakenValues = SessionSequenceValues::TakenValues;
+  auto entry = std::ranges::find(values.taken_values, range, &TakenValues::range);
+  if (entry == values.taken_values.end()) entry = values.taken_values.insert(entry, {range});
+  if (entry->end_index != range->next_index || entry->reset_count != range->reset_count)
+    entry->first_index = range->next_index;
+  entry->reset_count = range->reset_count;
+  entry->end_index = range->next_index + 1;
 }
 
 std::shared_ptr<SequenceRange> open_range(SequenceRanges& ranges, RelationId id) {
@@ -261,6 +277,10 @@ int64_t take_value(SessionContext& session, const ResolvedName& resolved) {
   SessionSequenceValues& values = session.sequence_values;
   const DescriptorPtr& relation = resolved.sequence;
   SequenceRange& range = *resolved.range;
+  TransactionSpeculation& speculation = session.transaction.get_speculation();
+  // With a cache, PostgreSQL's values do not follow the order of the sessions' calls either.
+  if (get_sequence(*relation).cache_size == 1) speculation.record_order_dependence();
+  if (speculation.is_non_interactive()) record_taken_value(values, resolved.range);
   session.transaction.get_distributed_transaction().observe_timestamp(range.reservation_timestamp);
   const int64_t value =
       compute_value({relation, &get_sequence(*relation)}, range.base, range.next_index++);
@@ -288,6 +308,7 @@ std::optional<int64_t> try_advance_sequence(SessionContext& session, SequenceArg
   const ResolvedName& resolved = *entry;
   if ((argument.needs_privilege && !resolved.has_privilege) ||
       resolved.catalog_stamp != session.catalog.get_stamp() || resolved.range->is_empty() ||
+      resolved.range->has_returned_values() ||
       !session.access_share_locks.try_lock_tables({&resolved.sequence, 1})) {
     return std::nullopt;
   }
@@ -312,7 +333,7 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
         open_range(session.loop.sequence_ranges, sequence.relation->id);
     // No invalidation replaces an entry among the transaction's own changes.
     if (range->verified_entry != sequence.relation || range->is_empty() ||
-        session.catalog.has_changed_entry(*sequence.relation)) {
+        range->has_returned_values() || session.catalog.has_changed_entry(*sequence.relation)) {
       if (range->is_busy) {
         co_await wait_for_refill(session, *range);
         continue;
@@ -327,6 +348,26 @@ Task<int64_t> advance_sequence(SessionContext& session, SequenceArgument argumen
     SessionSequenceValues& values = session.sequence_values;
     co_return take_value(session, store_resolved_name(values, argument, std::move(resolved)));
   }
+}
+
+void mark_sequence_values(SessionContext& session) {
+  SessionSequenceValues& values = session.sequence_values;
+  values.marked_values = values.current_values;
+  values.marked_oid = values.last_oid;
+  values.taken_values.clear();
+}
+
+void undo_sequence_calls(SessionContext& session) {
+  SessionSequenceValues& values = session.sequence_values;
+  values.current_values = values.marked_values;
+  values.last_oid = values.marked_oid;
+  for (const auto& [range, reset_count, first_index, end_index] : values.taken_values) {
+    if (range->is_busy || range->reset_count != reset_count || range->next_index != end_index)
+      continue;
+    range->next_index = first_index;
+    range->returned_end_index = std::max(range->returned_end_index, end_index);
+  }
+  values.taken_values.clear();
 }
 
 Task<int64_t> get_current_sequence_value(SessionContext& session, SequenceArgument argument) {

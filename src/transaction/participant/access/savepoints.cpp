@@ -56,12 +56,18 @@ Task<> undo_changes(RequestContext& context, ReadValidator& validator, const Req
       row.successors.pop_back();
     if (row.escrow) {
       row.escrow->undo_increments(transaction.id, command_id);
+      if (row.claims) row.claims->remove_claims(transaction.id, command_id);
       row.lock.wake_draining_waiters();
     }
     if (row.escrow && reports_reads) weakened_locks.insert(&row.lock);
     if (log.changed_rows.size() % kRowCountPerYield != 0) continue;
     co_await context.yield_if_needed();
     context.check_target(target);
+  }
+  // The rollback ends the transaction's window, so lock probes no longer wait for it.
+  if (!context.request.locking().has_speculative_increments()) {
+    transaction.requests.speculative_locks.clear();
+    transaction.requests.has_speculative_locks = false;
   }
   if (keeps_locks) co_return transaction.writes.restore_totals(mark.writes);
   for (; log.upgrades.size() > mark.upgrade_count; log.upgrades.pop_back()) {

@@ -54,6 +54,7 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
                      row);
     } else if (entry.escrow) {
       entry.escrow->encode_increment(transaction.id, row);
+      row.set_has_guard(entry.claims && entry.claims->has_guard(transaction.id));
     }
     row.set_lock_modes(entry.lock.get_modes(transaction));
     byte_count += row.key().size() + row.value().size() + row.increment().size() +
@@ -76,11 +77,14 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
 void restore_increment(const IncrementMerger& merger, const proto::RowWrite& write,
                        ShardTransaction& transaction, RowEntry& row) {
   if (!row.escrow) {
-    row.escrow =
-        std::make_unique<EscrowRow>(merger.compute_committed_row(write.relation_id(), write.key()));
+    IncrementSum sum;
+    const Row committed_row = merger.compute_committed_row(write.relation_id(), write.key(), sum);
+    row.escrow = std::make_unique<EscrowRow>(committed_row, sum);
   }
   TESSERA_CHECK(row.escrow->add_pending_increment(transaction.id, 0, decode_row(write.increment())),
                 "transaction {} has two increments of one row", transaction.id);
+  if (!row.claims) row.claims = std::make_unique<ClaimSet>();
+  row.claims->add_unknown_claim(transaction.id, write.has_guard());
   transaction.writes.record_increment();
 }
 
@@ -523,7 +527,7 @@ void ShardParticipant::record_commit(const ShardTransaction& transaction,
   environment_.clock.observe_timestamp(commit_timestamp);
   max_increment_timestamp_ = std::max(max_increment_timestamp_, commit_timestamp);
   for (const auto& row : transaction.locks.rows) {
-    if (row->second.escrow) row->second.escrow->record_commit(transaction.id);
+    if (row->second.escrow) row->second.escrow->record_commit(transaction.id, commit_timestamp);
   }
 }
 
