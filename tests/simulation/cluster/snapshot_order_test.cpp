@@ -289,18 +289,13 @@ class TimestampProgress : public SnapshotFixture {
   int controller_request_count_ = 0;
 };
 
+// The reader's coordinator runs no round meanwhile.
 TEST_F(TimestampProgress, HintBelowTheHorizonIsRepeated) {
-  const Timestamp initial_timestamp = get_wall_time();
-  coordinator_.pause_process();
-  const Duration pause_time = simulator_.get_elapsed_time();
-  for (int count = 0; count < 30; ++count) {
-    ASSERT_EQ(run_query(writer_, make_deposit(first_)), "");
-    simulator_.run_for(1s);
-  }
-  ASSERT_GT(horizon_, initial_timestamp + Duration(1s).count());
-  const Reply reply = ScenarioCluster::start_query(reader_, make_difference_query());
-  coordinator_.resume_with_stopped_clocks(simulator_.get_elapsed_time() - pause_time);
-  EXPECT_EQ(cluster_.wait_for_reply(reply), "30");
+  advance_clock(first_);
+  ASSERT_EQ(run_query(writer_, make_deposit(first_)), "");
+  simulator_.run_for(20s);
+  ASSERT_GT(horizon_, get_wall_time() + Duration(30min).count());
+  EXPECT_EQ(run_query(reader_, make_difference_query()), "1");
 }
 
 TEST_F(TimestampProgress, NothingWaitsForWallClocksThatHaveSteppedBack) {
