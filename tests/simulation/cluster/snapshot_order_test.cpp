@@ -245,6 +245,7 @@ class TimestampProgress : public SnapshotFixture {
       const FrameHeader& header = frame.frame.header;
       if (const auto request = frame.parse_request<proto::ExecuteRequest>()) {
         request_timestamp_ = std::max(request->min_timestamp(), request->snapshot());
+        if (request->snapshot() != 0) request_snapshot_ = request->snapshot();
       } else if (frame.is_request<proto::QuorumRoundRequest>()) {
         controller_request_count_ += frame.source.get_name().starts_with("controller") ? 1 : 0;
       } else if (frame.is_request<proto::NodeHeartbeatRequest>() &&
@@ -284,18 +285,30 @@ class TimestampProgress : public SnapshotFixture {
   }
 
   Timestamp request_timestamp_ = 0;
+  Timestamp request_snapshot_ = 0;
   uint64_t heartbeat_request_id_ = 0;
   Timestamp horizon_ = 0;
   int controller_request_count_ = 0;
 };
 
-// The reader's coordinator runs no round meanwhile.
+// The coordinator pauses before its round, with its requests still on their way.
 TEST_F(TimestampProgress, HintBelowTheHorizonIsRepeated) {
-  advance_clock(first_);
+  simulator_.run_for(2s);
+  // This renews the membership lease, which the next statement would otherwise wait for.
+  ASSERT_EQ(run_query(reader_, make_difference_query()), "0");
+  request_snapshot_ = 0;
+  for (auto& worker : cluster_.workers) simulator_.block_link(coordinator_, worker.process);
+  const Reply reply = ScenarioCluster::start_query(reader_, make_difference_query());
+  ASSERT_TRUE(simulator_.run_until([this] { return request_snapshot_ != 0; }));
+  const Timestamp hint = request_snapshot_;
+  coordinator_.pause_process();
+  const Duration pause_time = simulator_.get_elapsed_time();
   ASSERT_EQ(run_query(writer_, make_deposit(first_)), "");
-  simulator_.run_for(20s);
-  ASSERT_GT(horizon_, get_wall_time() + Duration(30min).count());
-  EXPECT_EQ(run_query(reader_, make_difference_query()), "1");
+  ASSERT_TRUE(simulator_.run_until([&] { return horizon_ > hint; }, 60s));
+  simulator_.run_for(5s);
+  simulator_.heal_partitions();
+  coordinator_.resume_with_stopped_clocks(simulator_.get_elapsed_time() - pause_time);
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "1");
 }
 
 TEST_F(TimestampProgress, NothingWaitsForWallClocksThatHaveSteppedBack) {
