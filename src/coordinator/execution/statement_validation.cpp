@@ -15,9 +15,10 @@ bool StatementValidation::try_defer_validation(const CompiledStatement& compiled
   // error aborts the transaction or is followed by a rollback.
   has_unchecked_writes_ =
       plan.takes_locks && (compiled.has_unchecked_names || plan.has_volatile_session_calls);
-  // A last statement can commit in its request, which waits for the same round.
+  // A last statement can commit in its request, which waits for the same round. An undo mark
+  // would prevent the speculation of an increment.
   if (compiled.has_irreversible_calls || (plan.takes_locks && is_last_statement) ||
-      (has_unchecked_writes_ && plan.speculation.role == SpeculationRole::kIncrement))
+      (has_unchecked_writes_ && plan.speculation.increment_count > 0))
     return false;
   unvalidated_count_ = session_.sequence_values.unvalidated_count;
   set_pending(true);

@@ -198,13 +198,8 @@ def test_locks_of_a_large_transaction_are_free_after_its_end(cluster, ending):
         assert successor.fetch_value(request) == 1
 
 
-@pytest.mark.exclusive
-@pytest.mark.parametrize("ddl", [
-    pytest.param("CREATE TYPE x AS ENUM ()", id="type"),
-    pytest.param("CREATE ROLE x", id="role", marks=intermittent_bug),
-])
-def test_ddl_in_doubt_blocks_unrelated_function(cluster, ddl):
-    """REP-3: the catalog's shard is available, and the migration does not involve the function."""
+def run_beside_ddl_in_doubt(cluster, ddl, query):
+    """Returns the result of `query`. The catalog's shard is available."""
     migrator, caller = cluster.open_session(0), cluster.open_session(1)
     migrator.run_query("""
         CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
@@ -219,6 +214,21 @@ def test_ddl_in_doubt_blocks_unrelated_function(cluster, ddl):
         for name in ("controller-1", "controller-2", row.primary):
             pauses.enter_context(cluster.pause_node(name))
         commit = migrator.start_query("COMMIT", delay_seconds=1.2)
-        result = caller.try_query("SELECT get_fee()")
+        result = caller.try_query(query)
     commit.result()
-    check_equal(result.rows, [(1,)])
+    return result
+
+
+@pytest.mark.exclusive
+@pytest.mark.parametrize("ddl", ["CREATE TYPE x AS ENUM ()", "CREATE ROLE x"], ids=["type", "role"])
+def test_ddl_in_doubt_blocks_unrelated_function(cluster, ddl):
+    """REP-3: the migration does not involve the function."""
+    check_equal(run_beside_ddl_in_doubt(cluster, ddl, "SELECT get_fee()").rows, [(1,)])
+
+
+@pytest.mark.exclusive
+@intermittent_bug
+def test_role_change_in_doubt_blocks_set_role(cluster):
+    """REP-3: the migration does not involve that role."""
+    result = run_beside_ddl_in_doubt(cluster, "CREATE ROLE y", "SET ROLE pg_read_all_data")
+    check_equal(result.sqlstate, None)

@@ -74,8 +74,7 @@ def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster, w
     pytest.param("SET LOCAL ROLE clerk; SELECT 0", "DROP ROLE clerk", id="role"),
     pytest.param("SET LOCAL ROLE clerk; SELECT (nextval('ids') > 1000)::int",
                  "SELECT setval('ids', 1000)", id="sequence_of_ordinary_role"),
-    pytest.param("SELECT (nextval('ids') > 1000)::int", "SELECT setval('ids', 1000)", id="sequence",
-                 marks=intermittent_bug),
+    pytest.param("SELECT (nextval('ids') > 1000)::int", "SELECT setval('ids', 1000)", id="sequence"),
 ])
 def test_stopped_clocks_extend_lease(
         start_partitioned_cluster, tmp_path, monkeypatch, query, change):
