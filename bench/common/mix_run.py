@@ -4,7 +4,7 @@ import json
 import subprocess
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 from harness.concurrency import start_thread
@@ -48,7 +48,14 @@ class MixRun:
         assert self.output.result(), f"`bench run` printed no report: {self.messages}"
         return json.loads(self.output.result())
 
-    def list_failures(self) -> list[str]:
+    def list_failures(self, expected_sqlstates: Collection[str] = ()) -> list[str]:
         report = self.wait_for_report()
+        has_only_expected_errors = (
+            report["errors"] and report["errors"].keys() <= set(expected_sqlstates)
+            and report["audit"] and not any(report["audit"].values())
+            and not report["audits_during_run"]["inexact"]
+            and all(orders["exact"] for orders in report["orders"].values()))
+        if report["passed"] or has_only_expected_errors:
+            return []
         checks = {key: report[key] for key in ("errors", "audits_during_run", "audit", "orders")}
-        return [] if report["passed"] else [f"`bench run` failed: {checks}, {self.messages}"]
+        return [f"`bench run` failed: {checks}, {self.messages}"]

@@ -22,6 +22,7 @@ from faults.history import (
     Transaction,
     write_record,
 )
+from faults.sales_workload import SETUP_BY_FORM, SalesWorkload
 from faults.schema_workload import SchemaWorkload
 from faults.workload import LIST_COUNT, Workload, create_tables
 
@@ -168,11 +169,13 @@ def main() -> None:
                         help="use the extended workload, whose large table has this size")
     parser.add_argument("--schema", type=int, metavar="MIB",
                         help="use the schema workload, which rewrites a table of this size")
+    parser.add_argument("--sales", choices=SETUP_BY_FORM, help="use the sales workload in this form")
     arguments = parser.parse_args()
     seed = arguments.seed
     workload = ExtendedWorkload(seed, arguments.extended) if arguments.extended else Workload(seed)
-    if arguments.schema:
-        workload = SchemaWorkload(seed, arguments.schema)
+    if arguments.schema or arguments.sales:
+        workload = (SalesWorkload(seed, arguments.sales) if arguments.sales
+                    else SchemaWorkload(seed, arguments.schema))
         arguments.clients = len(workload.client_runners)
     with arguments.history.open("w") as output_file:
         recorder = Recorder(HistoryWriter(output_file), arguments.connection, workload, seed)

@@ -24,6 +24,7 @@ from faults.history import (
 )
 from faults.injector import FaultInjector
 from faults.maintenance_checker import MAINTENANCE_FAULTS, check_maintenance
+from faults.sales_workload import SETUP_BY_FORM
 from faults.side.load import SideLoad
 from harness.cluster import Cluster
 from harness.local_cluster import LocalCluster
@@ -296,6 +297,7 @@ def main() -> None:
                         help="use the extended workload, whose large table has this size")
     parser.add_argument("--schema", type=int, metavar="MIB",
                         help="use the schema workload, which rewrites a table of this size")
+    parser.add_argument("--sales", choices=SETUP_BY_FORM, help="use the sales workload in this form")
     parser.add_argument("--side", type=int, metavar="MIB",
                         help="also run the side recorder, whose largest update has this size")
     parser.add_argument("--maintenance", action="store_true",
@@ -329,7 +331,9 @@ def main() -> None:
     if arguments.evict:
         threading.Thread(target=evict_table_files, args=[directory], daemon=True).start()
     recorder_flags = []
-    if arguments.schema:
+    if arguments.sales:
+        recorder_flags = [f"--sales={arguments.sales}"]
+    elif arguments.schema:
         recorder_flags = [f"--schema={arguments.schema}"]
     elif arguments.extended:
         recorder_flags = [f"--extended={arguments.extended}", "--clients=12"]

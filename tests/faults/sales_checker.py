@@ -1,11 +1,12 @@
 """Checks that guarded increments of hot rows give results that a serial order could give."""
 
 import bisect
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from faults.counter_checker import check_counter
-from faults.history import Statement, Violation
+from faults.history import UNKNOWN, Statement, Violation
 from faults.outcomes import Outcomes
 from faults.schema_checker import check_final_rows
 from faults.schema_statements import LISTING_COUNT
@@ -22,6 +23,25 @@ def find_successful_statements(outcomes: Outcomes, *operations: str) -> list[Sta
     ]
 
 
+def is_refused(sale: Statement) -> bool:
+    return sale.rows == ([[False]] if sale.operation == "call_sale" else [])
+
+
+def list_stored_calls(outcomes: Outcomes) -> list[tuple[Statement, tuple[float, float]]]:
+    """Returns the calls that have sold, with their commit intervals.
+
+    A call has no transaction id, so its order decides an unknown outcome.
+    """
+    final_ids = {row[0] for row in outcomes.history.find_final_rows("read_orders") or []}
+    return [
+        (call, (call.start_time, math.inf if call.sqlstate else call.end_time))
+        for transaction in outcomes.history.transactions
+        for call in transaction.find_statements("call_sale")
+        if (transaction.outcome == UNKNOWN and call.parameters[2] in final_ids)
+        or (call.sqlstate is None and not is_refused(call))
+    ]
+
+
 def list_unit_intervals(
     outcomes: Outcomes, listing_id: int, *operations: str
 ) -> list[tuple[float, float]]:
@@ -35,7 +55,12 @@ def list_unit_intervals(
 
 
 def check_listing(outcomes: Outcomes, listing_id: int) -> Iterator[Violation]:
-    sales = list_unit_intervals(outcomes, listing_id, *SALE_OPERATIONS)
+    sales = list_unit_intervals(outcomes, listing_id, *SALE_OPERATIONS) + [
+        commit_interval
+        for call, commit_interval in list_stored_calls(outcomes)
+        if call.parameters[0] == listing_id
+        for _ in range(call.parameters[1])
+    ]
     restocks = list_unit_intervals(outcomes, listing_id, "restock")
     reads = find_successful_statements(outcomes, "read_listings")
     for column, column_index, intervals in (("sold", 2, sales), ("stocked", 3, restocks)):
@@ -44,11 +69,11 @@ def check_listing(outcomes: Outcomes, listing_id: int) -> Iterator[Violation]:
         ])
     sale_start_times = sorted(start_time for start_time, _ in sales)
     restock_end_times = sorted(end_time for _, end_time in restocks)
-    for sale in find_successful_statements(outcomes, *SALE_OPERATIONS):
+    for sale in find_successful_statements(outcomes, *SALE_OPERATIONS, "call_sale"):
         min_stocked = bisect.bisect(restock_end_times, sale.start_time)
         min_available = min_stocked - bisect.bisect(sale_start_times, sale.end_time)
-        sale_listing_id, quantity = sale.parameters
-        if sale_listing_id == listing_id and not sale.rows and min_available >= quantity:
+        sale_listing_id, quantity = sale.parameters[:2]
+        if sale_listing_id == listing_id and is_refused(sale) and min_available >= quantity:
             yield Violation("hot rows", "wrong refusal", f"{sale}; available: {min_available}")
 
 
@@ -74,7 +99,7 @@ def check_sales(outcomes: Outcomes) -> Iterator[Violation]:
     yield from check_final_rows(outcomes, "read_orders", [
         tuple(statement.parameters)
         for statement, _ in outcomes.find_committed_statements("insert_order")
-    ])
+    ] + [(call.parameters[2], call.parameters[1]) for call, _ in list_stored_calls(outcomes)])
 
 
 def count_speculative_sales(outcomes: Outcomes) -> int:

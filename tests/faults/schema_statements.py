@@ -76,6 +76,11 @@ SCHEMA_SQL_BY_OPERATION = {
     "sell": _SELL + "code",
     # A separate statement, because one that is used as a mutex stops speculating.
     "sell_as_mutex": _SELL + "id",
+    # The next four belong to SalesWorkload.
+    "call_sale": "CALL fault_sell($1, $2, $3, $4, NULL)",
+    "change_price": "UPDATE fault_listings SET code = code + 1 WHERE id = $1",
+    "lock_listing": "SELECT id FROM fault_listings WHERE id = $1 FOR UPDATE",
+    "lock_seller": "SELECT id FROM fault_sellers WHERE id = $1 FOR UPDATE",
     "read_sold": "SELECT sold FROM fault_listings WHERE id = $1",
     "restock": (
         "UPDATE fault_listings SET available = available + $2, stocked = stocked + $2 WHERE id = $1"

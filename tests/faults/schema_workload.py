@@ -88,6 +88,8 @@ class SchemaWorkload(Workload):
         self.unassigned_runners: dict[int, list[Runner]] = defaultdict(self.client_runners.copy)
         self.runners_by_client: dict[Client, Runner] = {}
         self.pending_drops: list[str] = []
+        # The share of the sales that can use their listing as a mutex.
+        self.mutex_probability = 0.3
 
     async def create_extra_tables(self, connection: Any) -> None:
         for table, columns in {
@@ -193,18 +195,21 @@ class SchemaWorkload(Workload):
         listing_id, quantity = self.random.randrange(LISTING_COUNT), self.random.randint(1, 4)
         if self.flip_coin(0.02):
             return await self.run_write(client, "restock", [("restock", listing_id, 100)])
-        operation = "sell_as_mutex" if self.flip_coin(0.3) else "sell"
         async with client.record_transaction("sale") as transaction:
-            await self.fetch_id(client, "get_next_id")
-            await client.run_statement(f"BEGIN {READ_COMMITTED}")
-            if not await client.run_statement(operation, listing_id, quantity):
-                quantity = 0
-            await client.run_statement("insert_order", transaction.number, quantity)
-            await client.run_statement("pay_seller", self.random.randrange(SELLER_COUNT), quantity)
-            if quantity and operation == "sell_as_mutex" and self.flip_coin(0.03):
-                await client.run_statement("read_sold", listing_id)
-            await self.end_block(client)
+            await self.sell_items(client, listing_id, quantity)
         return transaction
+
+    async def sell_items(self, client: Client, listing_id: int, quantity: int) -> None:
+        operation = "sell_as_mutex" if self.flip_coin(self.mutex_probability) else "sell"
+        await self.fetch_id(client, "get_next_id")
+        await client.run_statement(f"BEGIN {READ_COMMITTED}")
+        if not await client.run_statement(operation, listing_id, quantity):
+            quantity = 0
+        await client.run_statement("insert_order", client.transaction.number, quantity)
+        await client.run_statement("pay_seller", self.random.randrange(SELLER_COUNT), quantity)
+        if quantity and operation == "sell_as_mutex" and self.flip_coin(0.03):
+            await client.run_statement("read_sold", listing_id)
+        await self.end_block(client)
 
     async def run_schema_audit(self, client: Client) -> Transaction:
         read = self.random.choice([

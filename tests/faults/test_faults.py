@@ -11,6 +11,7 @@ import pytest
 from faults.checker import count_sqlstates, format_report
 from faults.history import COMMITTED, read_history
 from faults.runner import FaultRunner, run_cluster
+from faults.sales_workload import SETUP_BY_FORM
 from harness.concurrency import wait_until
 from harness.cluster import Cluster
 from harness.local_cluster import LocalCluster
@@ -84,6 +85,16 @@ def test_schema_changes_beside_writes(cluster: Cluster) -> None:
     }
     assert {"group_write", "sale", "schema_audit"} <= committed_kinds
     assert {"generation_change", "object_change"} & committed_kinds
+
+
+@pytest.mark.parametrize("form", SETUP_BY_FORM)
+def test_sales_on_hot_rows(cluster: Cluster, form: str) -> None:
+    runner = FaultRunner(cluster, SEED + 6, [f"--sales={form}"])
+    history, violations = runner.run_faults(
+        ["pause:coordinator:brief", "move:shards+kill:worker_and_coordinator:brief"]
+    )
+    assert not violations, format_report(history, violations)
+    assert COMMITTED in {sale.outcome for sale in history.find_transactions("sale")}
 
 
 def test_slow_workers(tmp_path: Path) -> None:

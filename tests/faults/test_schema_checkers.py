@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from faults.history import ABORTED, COMMITTED
+from faults.history import ABORTED, COMMITTED, NO_REPLY, UNKNOWN
 from faults.history_builder import HistoryBuilder
 from faults.schema_statements import ENTRIES_PER_INSERT, GROUP_COUNT, GROUP_SIZE
 from faults.test_extended_checkers import add_write, find_anomalies
@@ -54,6 +54,25 @@ def test_guard_rejects_only_missing_stock(quantity: int, anomalies: list[str]) -
     add_write(builder, "restock", 0, 3, row=[], outcome=COMMITTED)
     builder.add_statement(builder.begin_transaction(), "sell", 0, quantity)
     assert find_anomalies(builder) == anomalies
+
+
+@pytest.mark.parametrize("outcome, fields, orders, anomalies", [
+    (COMMITTED, {"rows": [[True]]}, [[7, 2]], []),
+    (COMMITTED, {"rows": [[True]]}, [], ["missing row"]),
+    (COMMITTED, {"rows": [[False]]}, [], ["wrong refusal"]),
+    (UNKNOWN, {"sqlstate": NO_REPLY}, [[7, 2]], []),
+    (UNKNOWN, {"sqlstate": NO_REPLY}, [], []),
+    (ABORTED, {"sqlstate": "40001"}, [[7, 2]], ["uncommitted row"]),
+])
+def test_order_of_a_call_matches_its_reply(
+    outcome: str, fields: dict[str, Any], orders: list[Any], anomalies: list[str]
+) -> None:
+    builder = HistoryBuilder()
+    add_write(builder, "restock", 0, 3, row=[], outcome=COMMITTED)
+    transaction = builder.begin_transaction()
+    transaction.outcome, transaction.transaction_id = outcome, None
+    builder.add_statement(transaction, "call_sale", 0, 2, 7, 0, **fields)
+    assert find_anomalies(builder, read_orders=orders) == anomalies
 
 
 def test_two_sales_read_the_same_count() -> None:

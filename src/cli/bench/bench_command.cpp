@@ -137,12 +137,13 @@ void add_run_command(CLI::App& parent) {
       .add_option_function<std::string>(
           "--mix",
           [options](const std::string& mix) {
-            options->mix.calls_procedures = mix == "procedures";
+            options->mix.calls_procedures |= mix == "procedures";
+            options->mix.is_multi_shard = mix == "multi-shard";
             if (mix == "transfer" || mix == "checkout")
               options->mix.only_type = mix == "transfer" ? kTransfer : kCheckout;
           },
           "Transaction mix")
-      ->check(CLI::IsMember({"marketplace", "procedures", "transfer", "checkout"}))
+      ->check(CLI::IsMember({"marketplace", "procedures", "multi-shard", "transfer", "checkout"}))
       ->default_str("marketplace");
   const std::map<std::string, IdRequest> id_requests{{"routed", IdRequest::kRouted},
                                                      {"unrouted", IdRequest::kUnrouted},
@@ -155,6 +156,8 @@ void add_run_command(CLI::App& parent) {
           },
           "Ask for the transaction id before each write")
       ->check(CLI::IsMember(id_requests));
+  command.add_flag("--procedures", options->mix.calls_procedures,
+                   "Run each checkout and transfer of any mix as one CALL");
   command.add_flag("--uniform", options->mix.has_uniform_keys, "Use uniform instead of Zipf keys");
   command.callback([options] {
     if (options->mix.generator_index >= options->mix.generator_count) {

@@ -72,6 +72,7 @@ Json make_options_json(const RunReport& report) {
     return json;
   }
   json.update({{"mix", options.mix.only_type ? kTransactionTraits[*options.mix.only_type].name
+                       : options.mix.is_multi_shard   ? "multi-shard"
                        : options.mix.calls_procedures ? "procedures"
                                                       : "marketplace"},
                {"uniform", options.mix.has_uniform_keys},

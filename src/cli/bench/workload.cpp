@@ -132,6 +132,8 @@ int64_t TransactionGenerator::generate_order_id() {
 
 Transaction TransactionGenerator::generate_transaction() {
   Transaction transaction{options_.only_type ? *options_.only_type : generate_type(kCheckout)};
+  while (options_.is_multi_shard && transaction.type != kCheckout && transaction.type != kTransfer)
+    transaction.type = generate_type(kCheckout);
   Variables& variables = transaction.variables;
   const DataSize& size = options_.size;
   if (transaction.type == kTransfer) {

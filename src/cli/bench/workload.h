@@ -194,6 +194,8 @@ struct MixOptions {
   bool has_uniform_keys = false;
   // Replaces the marketplace mix.
   std::optional<TransactionType> only_type;
+  // Omits the mix's single-shard transactions.
+  bool is_multi_shard = false;
   // Inserted order ids are `generator_index` modulo `generator_count`, so that each of several
   // concurrent runs can check its own orders.
   int64_t generator_index = 0;
