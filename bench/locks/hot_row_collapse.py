@@ -178,12 +178,13 @@ def print_event(event: Event, timeline: list[Any], rate: float) -> bool:
     last_time = event.deadline - INTERVAL_SECONDS
     has_recovered = (event.end_time <= last_time
                      and compute_share(last_time, event.deadline) >= MIN_RECOVERED_SHARE)
-    start_times = [event.end_time + index * INTERVAL_SECONDS
-                   for index in range(round((event.deadline - event.end_time) / INTERVAL_SECONDS))]
+    start_times = [event.end_time + seconds for seconds in range(
+        0, round(event.deadline - event.end_time), INTERVAL_SECONDS)]
     print(f"{event.trigger:18}{compute_share(event.start_time, event.end_time):7.0%}"
           f"{event.end_time - event.start_time:8.1f}{find_maximum('max_ms', event.start_time):8.0f}"
           f"{find_maximum('p99_ms', last_time):12.0f}{event.exclusive_count:10} ",
-          *(f"{compute_share(start, start + INTERVAL_SECONDS):4.0%}" for start in start_times),
+          *(f"{compute_share(start, min(start + INTERVAL_SECONDS, event.deadline)):4.0%}"
+            for start in start_times),
           event.error or ("ok" if has_recovered else "COLLAPSE"), flush=True)
     return has_recovered and not event.error
 
@@ -265,7 +266,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=float, help="offered transactions per second")
     for flag, default, description in (
         ("--repeats", 1, "runs of all triggers"),
-        ("--connections", 1500, "of the load"),
+        ("--connections", 3000, "of the load"),
         ("--client-threads", 2, "threads that share those connections"),
         ("--recovery-seconds", 10, "load after each trigger"),
         ("--round-trip-ms", 8, "between the nodes, without --hosts"),
@@ -276,7 +277,8 @@ def parse_arguments() -> argparse.Namespace:
         ("--threads", None, "event loops per worker and coordinator"),
     ):
         parser.add_argument(flag, type=int, default=default, help=f"{description} ({default})")
-    parser.add_argument("--hosts", type=Path, help="a file with a line `ROLE ADDRESS ZONE` per node")
+    parser.add_argument("--hosts", type=Path,
+                        help="a file with a line `ROLE ADDRESS ZONE` per node")
     parser.add_argument("--remote-shell", type=shlex.split, default=[],
                         help="a command such as ssh, which gets an address and a shell command")
     parser.add_argument("--output", type=Path, help="a directory for the logs of --hosts")
@@ -288,7 +290,8 @@ def parse_arguments() -> argparse.Namespace:
                      " and --round-trip-ms=1")
     if arguments.rate is None:
         # Nine of ten multi-shard transactions are checkouts.
-        hottest_share = 0.9 / sum((1 + rank) ** -ZIPF_EXPONENT for rank in range(arguments.listings))
+        ranks = range(1, arguments.listings + 1)
+        hottest_share = 0.9 / sum(rank ** -ZIPF_EXPONENT for rank in ranks)
         arguments.rate = round(
             HOTTEST_CHECKOUTS_PER_ROUND_TRIP / hottest_share / (arguments.round_trip_ms / 1000))
     return arguments

@@ -169,7 +169,8 @@ def main() -> None:
                         help="use the extended workload, whose large table has this size")
     parser.add_argument("--schema", type=int, metavar="MIB",
                         help="use the schema workload, which rewrites a table of this size")
-    parser.add_argument("--sales", choices=SETUP_BY_FORM, help="use the sales workload in this form")
+    parser.add_argument("--sales", choices=SETUP_BY_FORM,
+                        help="use the sales workload in this form")
     arguments = parser.parse_args()
     seed = arguments.seed
     workload = ExtendedWorkload(seed, arguments.extended) if arguments.extended else Workload(seed)

@@ -297,7 +297,8 @@ def main() -> None:
                         help="use the extended workload, whose large table has this size")
     parser.add_argument("--schema", type=int, metavar="MIB",
                         help="use the schema workload, which rewrites a table of this size")
-    parser.add_argument("--sales", choices=SETUP_BY_FORM, help="use the sales workload in this form")
+    parser.add_argument("--sales", choices=SETUP_BY_FORM,
+                        help="use the sales workload in this form")
     parser.add_argument("--side", type=int, metavar="MIB",
                         help="also run the side recorder, whose largest update has this size")
     parser.add_argument("--maintenance", action="store_true",

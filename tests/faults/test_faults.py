@@ -91,7 +91,7 @@ def test_schema_changes_beside_writes(cluster: Cluster) -> None:
 def test_sales_on_hot_rows(cluster: Cluster, form: str) -> None:
     runner = FaultRunner(cluster, SEED + 6, [f"--sales={form}"])
     history, violations = runner.run_faults(
-        ["pause:coordinator:brief", "move:shards+kill:worker_and_coordinator:brief"]
+        ["pause:coordinator:brief", "move:shards+kill:worker_and_coordinator"]
     )
     assert not violations, format_report(history, violations)
     assert COMMITTED in {sale.outcome for sale in history.find_transactions("sale")}

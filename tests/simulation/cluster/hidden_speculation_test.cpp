@@ -157,14 +157,32 @@ TEST_F(HiddenSpeculation, SlowTransactionKeepsItsClaim) {
 TEST_F(HiddenSpeculation, TransactionYieldsToThreeLockProbes) {
   create_routines(blocked_step_);
   const Reply reply = start_blocked_sale("CALL sell(true)");
-  for (const char* expected_reply : {"1", "1", "1", "error 40001"}) {
-    EXPECT_EQ(cluster_.run_query(other_, "SELECT id FROM stock FOR UPDATE NOWAIT"), expected_reply);
+  constexpr char kProbe[] = "SELECT id FROM stock FOR UPDATE NOWAIT";
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(cluster_.run_query(other_, kProbe), "1");
+    EXPECT_EQ(*start_and_settle(other_, "CALL sell(false)"), "");
+  }
+  EXPECT_EQ(cluster_.run_query(other_, kProbe), "1");
+  cluster_.simulator.run_for(kShortDuration);
+  EXPECT_EQ(*start_and_settle(other_, kProbe), "error 55P03");
+  cluster_.run_query(blocker_, "ROLLBACK");
+  EXPECT_EQ(cluster_.wait_for_reply(reply), "");
+  EXPECT_EQ(client_.get_rerun_count(), 4);
+  EXPECT_EQ(count_sales(), "4");
+}
+
+TEST_F(HiddenSpeculation, LockProbesDoNotConvertTheHoldersOfAStalledRow) {
+  create_routines(blocked_step_);
+  std::vector<Reply> replies{start_blocked_sale("CALL sell(true)")};
+  while (replies.size() < 40)
+    replies.push_back(start_and_settle(open_client(cluster_), "CALL sell(true)"));
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_EQ(cluster_.run_query(other_, "SELECT id FROM stock FOR UPDATE NOWAIT"), "error 40001");
     EXPECT_EQ(*start_and_settle(other_, "CALL sell(false)"), "");
   }
   cluster_.run_query(blocker_, "ROLLBACK");
-  EXPECT_EQ(cluster_.wait_for_reply(reply), "");
-  EXPECT_EQ(client_.get_rerun_count(), 3);
-  EXPECT_EQ(count_sales(), "5");
+  for (const Reply& reply : replies) EXPECT_EQ(cluster_.wait_for_reply(reply), "");
+  EXPECT_EQ(count_sales(), "45");
 }
 
 TEST_F(HiddenSpeculation, LockProbeDoesNotRepeatATransactionWhoseCommitIsInFlight) {

@@ -134,6 +134,13 @@ TEST_F(Speculation, LockProbeNeverReportsTheLocksOfAWindow) {
   }
 }
 
+TEST_F(Speculation, LockProbeReportsARevalidatedIncrement) {
+  create_stock();
+  SqlClient& seller = begin_sale();
+  EXPECT_EQ(run_query(seller, "SELECT available FROM stock"), "9");
+  EXPECT_EQ(run_query(open_session(), "SELECT id FROM stock FOR UPDATE NOWAIT"), "error 55P03");
+}
+
 // A seller that has voted on the shard of `job_`, and cannot reach the shard of `event_`.
 class SpeculationInDoubt : public Speculation {
  protected:

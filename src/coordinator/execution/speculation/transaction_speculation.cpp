@@ -9,7 +9,7 @@
 namespace tessera {
 namespace {
 
-// A stream of lock probes must not starve a transaction.
+// A stream of lock probes must not starve a transaction. It then takes locks that they can report.
 constexpr int kMaxYieldCount = 3;
 // A cycle through a session's advisory lock outlasts every abort, and must end in 40P01. A rerun
 // keeps its age, so other deadlocks do not repeat this often.
@@ -69,8 +69,7 @@ void TransactionSpeculation::require_interactive() {
 }
 
 void TransactionSpeculation::yield_to_probe() {
-  if (!has_hidden_increments() || run_.is_window_closed || run_.yield_count == kMaxYieldCount)
-    return;
+  if (!has_hidden_increments() || run_.is_window_closed) return;
   run_.is_yielding = true;
   transaction_.cancel_statement(make_rerun_error());
 }
@@ -102,7 +101,8 @@ void TransactionSpeculation::begin_rerun(const SqlError& error,
                                          absl::FunctionRef<void()> abort_transaction) {
   get_counter("speculation_reruns_total", "Runs that followed an aborted speculation.").Increment();
   const bool is_conflict = error.cause != ErrorCause::kRerun || run_.has_conflict;
-  const bool needs_exclusive_locks = !is_conflict && !run_.is_yielding;
+  const bool needs_exclusive_locks =
+      !is_conflict && (!run_.is_yielding || run_.yield_count >= kMaxYieldCount);
   if (needs_exclusive_locks) add_exclusive_statements();
   const bool is_non_interactive = !needs_exclusive_locks && run_.conflict_count < kMaxConflictCount;
   Run next_run{.is_non_interactive = is_non_interactive,

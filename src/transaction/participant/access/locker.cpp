@@ -18,6 +18,10 @@ namespace {
 // doubling intervals, cover lost messages and transactions that wait on several shards at once.
 constexpr Duration kFirstProbeInterval = 4ms;
 constexpr Duration kMaxProbeInterval = 256ms;
+// A wait that has reached this interval is probably in no cycle, but behind a slow holder.
+constexpr Duration kMinStalledProbeInterval = 64ms;
+// The mean time between the probes of all such waits on one shard is at least this.
+constexpr Duration kStalledProbeSpacing = 100us;
 constexpr Duration kMaxInternalLockWait = 1s;
 // A transaction that has been prepared for longer than this is probably in doubt.
 constexpr Duration kMaxOutcomeDelay = 200ms;
@@ -27,12 +31,20 @@ constexpr Duration kMaxInDoubtWait = 5s;
 constexpr Duration kHolderPollInterval = 2ms;
 // At this interval, it asks them to run again. Most windows end sooner.
 constexpr Duration kBlockedProbeNoticeInterval = 100ms;
+// Repeated notices make a holder lock exclusively. All holders of a stalled hot row must not.
+constexpr size_t kMaxNotifiedBlockerCount = 32;
 
 void send_blocked_probe_notice(RpcNode& rpc_node, const ShardTransaction& holder) {
   if (!holder.commit.is_active()) return;
   proto::BlockedProbeNotice notice;
   notice.set_transaction_id(holder.id);
   rpc_node.send_to_connection(holder.connection_id, notice);
+}
+
+void notify_blockers(RpcNode& rpc_node, const LockWaiter& waiter) {
+  const TransactionList blockers = waiter.lock.find_blockers(waiter, kMaxNotifiedBlockerCount + 1);
+  if (blockers.size() > kMaxNotifiedBlockerCount) return;
+  for (const ShardTransaction* blocker : blockers) send_blocked_probe_notice(rpc_node, *blocker);
 }
 
 bool is_speculative_lock(const ShardTransaction& holder, const Lock& lock) {
@@ -305,8 +317,7 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
       if (has_ordinary_blocker(waiter)) co_return;
       if (loop.get_time() >= notice_time) {
         notice_time = loop.get_time() + kBlockedProbeNoticeInterval;
-        for (const ShardTransaction* blocker : waiter.lock.find_blockers(waiter))
-          send_blocked_probe_notice(deadlock_detector_.get_rpc_node(), *blocker);
+        notify_blockers(deadlock_detector_.get_rpc_node(), waiter);
       }
       wakeup_time = std::min(wakeup_time, loop.get_time() + kHolderPollInterval);
     }
@@ -337,6 +348,10 @@ Task<> Locker::wait_for_lock(const RequestTarget& target, LockWaiter& waiter,
       deadlock_detector_.start_probe(waiter);
       probe_interval = std::min(2 * probe_interval, kMaxProbeInterval);
       probe_time = now + probe_interval;
+      if (probe_interval >= kMinStalledProbeInterval) {
+        const auto transaction_count = std::ssize(target.primary->get_locks().get_transactions());
+        probe_time = std::max(probe_time, now + transaction_count * kStalledProbeSpacing);
+      }
     }
   }
 }

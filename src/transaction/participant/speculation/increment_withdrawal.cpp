@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
+
 #include "common/speculative_lock_error.h"
 
 namespace tessera {
@@ -11,6 +13,10 @@ void remove_increments(const RequestTarget& target, RowTable::iterator row) {
   ShardTransaction& transaction = *target.transaction;
   RowEntry& entry = row->second;
   entry.claims->remove_claims(transaction.id);
+  // When the transaction has this row's exclusive lock, it has those of all earlier statements.
+  auto& speculative_locks = transaction.requests.speculative_locks;
+  speculative_locks.erase(std::ranges::remove(speculative_locks, &entry.lock).begin(),
+                          speculative_locks.end());
   // The write of an earlier upgrade discards the EscrowRow.
   if (entry.escrow) entry.escrow->release_increments(transaction.id);
   target.primary->get_locks().restore_row_lock(
