@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "metadata/quorum/member_restart_record.h"
 
 namespace tessera {
 
@@ -22,6 +23,7 @@ struct RestartRecord {
   std::atomic<uint64_t> frame_count;
   // By ShardId: the replica is current from the log record with this sequence on. 0 if it is not.
   std::array<std::atomic<uint64_t>, kMaxShardCount> record_sequences;
+  MemberRestartRecord quorum_member;
 };
 
 // Keeps the RestartRecord of the previous process, and replaces it by that of this one. The former

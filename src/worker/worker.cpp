@@ -117,7 +117,8 @@ Worker::Worker(Runtime& runtime, KeyValueStore& key_value_store, const WorkerOpt
   };
   parts.replication =
       create_replication_service(runtime, std::move(loop_contexts), replication_options);
-  parts.quorum_member.emplace(runtime, *parts.rpc_server, &runtime.get_file_system());
+  parts.quorum_member.emplace(runtime, *parts.rpc_server, &runtime.get_file_system(),
+                              &parts.restart_record->quorum_member);
   for (size_t index = 0; index < runtime.get_loop_count(); ++index)
     parts.cluster_client->get_view(index).get_quorum().set_local_member(*parts.quorum_member);
 }

@@ -15,7 +15,6 @@ bool is_quorum_candidate(const NodeInfo& node) {
   return node.role != NodeRole::kController && node.is_alive && !node.is_abandoned;
 }
 
-// Such a cluster never shrinks to a quorum of one, whose loss would outlast the others' return.
 bool has_several_workers(const ClusterMap& map) {
   return std::ranges::count_if(map.nodes, [](const auto& entry) {
            return entry.second.role == NodeRole::kWorker && !entry.second.is_abandoned;
@@ -60,7 +59,9 @@ Task<GenerationPlanner::MemberProbe> GenerationPlanner::probe_member(
     // Two processes share neither a data directory nor an address. A process that has only the
     // member's name proves nothing, because the member can still run on another machine.
     if (status->disk_id() == member.disk_id()) probe.restart_ceiling = status->disk_ceiling();
-    probe.has_ended |= probe.restart_ceiling || address == member.address();
+    if (status->predecessor().process_id() == member.process_id())
+      probe.final_values = QuorumValues::read_message(status->predecessor());
+    probe.has_ended |= probe.restart_ceiling || probe.final_values || address == member.address();
   }
   co_return probe;
 }
@@ -101,8 +102,12 @@ Task<std::optional<proto::QuorumState>> GenerationPlanner::name_successor(
   const proto::QuorumStatusRequest request;
   while (!candidates.empty()) {
     const std::vector<const NodeInfo*> nodes = select_quorum_members(candidates, live_members);
-    if (nodes.empty() || (nodes.size() == 1 && probes.size() > 1 && has_several_workers(map)))
+    if (nodes.empty()) break;
+    // The loss of a single member would outlast the return of the other workers.
+    if (nodes.size() == 1 && probes.size() > 1 && has_several_workers(map) &&
+        live_members.size() >= get_quorum_majority(probes.size())) {
       break;
+    }
     // Equal generations are not exchanged.
     if (live_members.size() == probes.size() && !is_better_quorum(nodes, live_members)) break;
     std::vector<Status> statuses(nodes.size());
@@ -146,6 +151,7 @@ Task<std::optional<proto::QuorumState>> GenerationPlanner::finish_replacement(
   for (int index = 0; index < state.generation().members_size(); ++index) {
     const MemberProbe& probe = probes[index];
     const bool is_sealed = probe.status && seals.add_status(index, *probe.status);
+    if (probe.final_values) seals.add_final_values(index, *probe.final_values);
     if (is_sealed || probe.has_ended) ++stopped_count;
     if (!is_sealed && !probe.restart_ceiling) continue;
     ++disk_count;

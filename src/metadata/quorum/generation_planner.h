@@ -7,6 +7,7 @@
 
 #include "metadata/cluster_map.h"
 #include "metadata/quorum/quorum.pb.h"
+#include "metadata/quorum/quorum_values.h"
 #include "rpc/rpc_node.h"
 
 namespace tessera {
@@ -39,6 +40,8 @@ class GenerationPlanner {
     bool has_ended = false;
     // From a later process with the member's data directory.
     std::optional<Timestamp> restart_ceiling;
+    // From a later process with the member's MemberRestartRecord.
+    std::optional<QuorumValues> final_values;
   };
 
   Task<Status> fetch_status(std::string address, const proto::QuorumStatusRequest& request);

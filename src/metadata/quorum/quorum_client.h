@@ -110,10 +110,10 @@ class QuorumClient {
   [[nodiscard]] virtual Timestamp compute_hint() const = 0;
   // The generation of the next round. It can be ahead of the controller's record.
   [[nodiscard]] uint64_t get_generation_number() const { return generation_number_; }
-  // Returns whether `snapshot`, which was stable in generation `generation_number`, is still below
-  // all commits that began afterwards. Ask after each response that was read at it.
-  [[nodiscard]] bool is_snapshot_valid(Timestamp snapshot, uint64_t generation_number) const {
-    return generation_number >= recovery_generation_number_ || snapshot <= recovery_timestamp_;
+  // Returns whether a snapshot that was stable in generation `generation_number` is still below all
+  // commits that began afterwards. Ask after each response that was read at it.
+  [[nodiscard]] bool is_snapshot_valid(uint64_t generation_number) const {
+    return generation_number >= recovery_generation_number_;
   }
   [[nodiscard]] uint64_t get_sent_round_count() const { return next_round_ - 1; }
 
@@ -124,9 +124,8 @@ class QuorumClient {
 
   EventLoop& loop_;
   uint64_t generation_number_ = 0;
-  // The last generation that starts from the shards' ceilings, and a timestamp that it covers.
+  // The last generation that starts from the shards' ceilings.
   uint64_t recovery_generation_number_ = 0;
-  Timestamp recovery_timestamp_ = 0;
   RoundNumber next_round_ = 1;
   RoundNumber finished_round_ = 0;
   QuorumValues stable_values_;

@@ -22,10 +22,17 @@ Timestamp add_ceiling_lead(Timestamp timestamp, Duration lead) {
 
 }  // namespace
 
-QuorumMember::QuorumMember(Runtime& runtime, RpcServer& rpc_server, FileSystem* file_system)
+QuorumMember::QuorumMember(Runtime& runtime, RpcServer& rpc_server, FileSystem* file_system,
+                           MemberRestartRecord* restart_record)
     : loop_(runtime.get_monitor_loop()),
       file_system_(file_system),
+      restart_record_(restart_record),
       process_id_(loop_.generate_random() | 1) {
+  if (restart_record != nullptr) {
+    predecessor_.set_process_id(restart_record->process_id);
+    predecessor_.set_timestamp(restart_record->timestamp);
+    predecessor_.set_catalog_timestamp(restart_record->catalog_timestamp);
+  }
   add_endpoint(rpc_server.get_monitor_node());
   for (size_t index = 0; index < runtime.get_loop_count(); ++index)
     add_endpoint(rpc_server.get_node(index));
@@ -58,6 +65,13 @@ bool QuorumMember::try_answer_round(EventLoop& loop, const proto::QuorumRoundReq
     if (proposal.get_maximum() > durable_.ceiling) return false;
     values_.raise_to(proposal);
     values_.write_message(reply);
+    if (restart_record_ != nullptr) {
+      // The id is first, so that the predecessor's never has lower values than it has returned.
+      restart_record_->process_id.store(process_id_, std::memory_order_release);
+      restart_record_->timestamp.store(values_.timestamp, std::memory_order_release);
+      restart_record_->catalog_timestamp.store(values_.catalog_timestamp,
+                                               std::memory_order_release);
+    }
   }
   reply.set_round_number(request.round_number());
   reply.set_member_index(request.member_index());
@@ -99,6 +113,7 @@ void QuorumMember::handle_status(RpcNode& rpc_node, const proto::QuorumStatusReq
   response.set_disk_id(durable_.disk_id);
   response.set_disk_ceiling(durable_.ceiling);
   values_.write_message(response);
+  *response.mutable_predecessor() = predecessor_;
   if (seal_.has_successor()) *response.mutable_seal() = seal_;
   rpc_node.send_response(caller, response);
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metadata/quorum/ceiling_file.h"
+#include "metadata/quorum/member_restart_record.h"
 #include "metadata/quorum/quorum.pb.h"
 #include "metadata/quorum/quorum_values.h"
 #include "rpc/rpc_node.h"
@@ -24,7 +25,8 @@ inline constexpr Duration kQuorumCeilingLead = 4s;
 class QuorumMember {
  public:
   // Without `file_system`, a restart is like one with an empty disk.
-  QuorumMember(Runtime& runtime, RpcServer& rpc_server, FileSystem* file_system);
+  QuorumMember(Runtime& runtime, RpcServer& rpc_server, FileSystem* file_system,
+               MemberRestartRecord* restart_record = nullptr);
 
   [[nodiscard]] uint64_t get_process_id() const { return process_id_; }
   // Fills `reply`, except for the fields that depend on the load. Returns false if the request must
@@ -61,6 +63,8 @@ class QuorumMember {
   // It runs the ceiling writer.
   EventLoop& loop_;
   FileSystem* const file_system_;
+  MemberRestartRecord* const restart_record_;
+  proto::QuorumPredecessor predecessor_;
   const uint64_t process_id_;
   std::deque<Endpoint> endpoints_;
   WaitQueue target_changes_;

@@ -45,9 +45,13 @@ class SealCounter {
         status.seal().successor().SerializeAsString() != seal_.successor().SerializeAsString()) {
       return false;
     }
-    sealed_members_.set(member_index);
-    values_.raise_to(QuorumValues::read_message(status));
+    add_final_values(member_index, QuorumValues::read_message(status));
     return true;
+  }
+  // The member at `member_index` answers no more rounds, and has returned at most `values`.
+  void add_final_values(int member_index, const QuorumValues& values) {
+    sealed_members_.set(member_index);
+    values_.raise_to(values);
   }
   [[nodiscard]] bool has_majority() const {
     return sealed_members_.count() >= get_quorum_majority(seal_.generation().members_size());

@@ -179,8 +179,8 @@ std::optional<QuorumValues> RequestStream::find_bound() const {
 bool RequestStream::is_confirmed(const proto::ExecuteResponse& response) const {
   if (round_ == 0 || response.is_committed()) return true;
   const std::optional<QuorumValues> bound = find_bound();
-  const bool is_keyed_read = request_.is_keyed && snapshot_ == 0 && response.snapshot() != 0 &&
-                             !response.has_written();
+  const bool is_keyed_read =
+      request_.is_keyed && snapshot_ == 0 && response.snapshot() != 0 && !response.has_written();
   return bound && bound->timestamp <= (is_keyed_read ? response.snapshot() : response.ceiling());
 }
 
@@ -621,8 +621,7 @@ Task<bool> RequestStream::receive_batch(std::string& batch) {
     call->result.reset();
     can_commit_ = false;
     if (try_repeat_read(*call, result)) continue;
-    if (snapshot_ != 0 && !is_rollback_ && !call->can_commit)
-      check_snapshot_generation(session_, snapshot_);
+    if (snapshot_ != 0 && !is_rollback_ && !call->can_commit) check_snapshot_generation(session_);
     if (result.error && result.error->cause == ErrorCause::kChangedRow && !calls_.empty()) {
       recheck_error_ = std::move(result.error);
       withheld_batches_.clear();

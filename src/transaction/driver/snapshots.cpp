@@ -105,11 +105,10 @@ Task<> stabilize_snapshot(DriverSession& session) {
   session.reveal_timestamp(statement.snapshot);
 }
 
-void check_snapshot_generation(const DriverSession& session, Timestamp snapshot) {
+void check_snapshot_generation(const DriverSession& session) {
   const TransactionRecord& transaction = session.transaction;
   if (transaction.oldest_snapshot == 0 ||
-      session.context.cluster_view.get_quorum().is_snapshot_valid(snapshot,
-                                                                  transaction.snapshot_generation))
+      session.context.cluster_view.get_quorum().is_snapshot_valid(transaction.snapshot_generation))
     return;
   throw SqlError(SqlState::kSerializationFailure,
                  "could not serialize access: the timestamp quorum was lost after the snapshot was "

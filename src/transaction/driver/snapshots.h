@@ -25,7 +25,7 @@ Task<Timestamp> confirm_snapshot(DriverSession& session, HintedSnapshot& snapsho
 Task<> stabilize_snapshot(DriverSession& session);
 // Follows each response at `snapshot`, which the transaction retains. Throws 40001 if the timestamp
 // quorum has restarted below it since.
-void check_snapshot_generation(const DriverSession& session, Timestamp snapshot);
+void check_snapshot_generation(const DriverSession& session);
 // Increments `repeated_reads_total`.
 void count_repeated_read();
 

@@ -21,7 +21,7 @@ DECLARATIONS_PATH = DIRECTORY / "format_changes.toml"
 # The sources that define a byte layout without protobuf.
 CODEC_PATTERNS = (
     "coordinator/schema/catalog/catalog_rows.*", "metadata/map_file.cpp",
-    "metadata/quorum/ceiling_file.*",
+    "metadata/quorum/ceiling_file.*", "metadata/quorum/member_restart_record.h",
     "replication/log/log_entry.*", "replication/log/log_format.*", "replication/log/shard_append.*",
     "replication/restart_proof.h", "rpc/frame.*", "sql/executor/fragment_messages.*",
     "storage/key_format.*", "storage/version_header.*",

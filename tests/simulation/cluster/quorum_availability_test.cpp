@@ -108,7 +108,7 @@ TEST_F(QuorumMajority, RecoveryFromTheShardsEndsOlderSnapshots) {
       run_query(client_, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + make_balance_query(account_)),
       "1");
   for (SimulatedProcess* member : majority_) {
-    member->crash_process();
+    member->crash_process({.is_power_loss = true});
     member->get_file_system().remove_file("quorum_ceiling");
   }
   heal_cluster();

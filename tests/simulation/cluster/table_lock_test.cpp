@@ -304,7 +304,8 @@ TEST(TableLock, PreparedRevocationOutlastsAFailover) {
   ASSERT_EQ(cluster.run_query(reader, "BEGIN; TABLE prices"), "1");
   SimulatedProcess& coordinator = cluster.coordinators[0].process;
   cluster.simulator.partition_processes(coordinator, cluster.coordinators[1].process);
-  // The home shard is random. The reader needs the catalog, so shard 0 must keep its majority.
+  // The home shard is random. The reader needs the catalog, so shard 0 must keep its majority, as
+  // must the timestamp quorum.
   const auto find_replicas = [&](ShardId shard_id) {
     const auto& member =
         *std::ranges::find(cluster.accounts, shard_id, &ScenarioCluster::Account::shard_id);
@@ -318,14 +319,22 @@ TEST(TableLock, PreparedRevocationOutlastsAFailover) {
       return std::ranges::count(crashed_workers, worker) > 0;
     });
   };
+  const std::string member_names = cluster.run_query(
+      migration, "SELECT string_agg(name, ',') FROM tessera_nodes WHERE is_quorum_member");
+  const auto is_quorum_member = [&](SimulatedProcess* worker) {
+    return member_names.find(worker->get_name()) != std::string::npos;
+  };
   auto account = cluster.accounts.end();
-  for (int attempt = 0; account == cluster.accounts.end() || count_crashed_replicas(0) > 1;
+  for (int attempt = 0; account == cluster.accounts.end() || count_crashed_replicas(0) > 1 ||
+                        std::ranges::count_if(crashed_workers, is_quorum_member) > 2;
        ++attempt) {
     ASSERT_LT(attempt, 100);
     crashed_workers = find_replicas(get_home_shard(
         std::stoull(cluster.run_query(migration, "ROLLBACK; BEGIN; SELECT txid_current()"))));
     account = std::ranges::find_if(cluster.accounts, [&](const auto& candidate) {
-      return count_crashed_replicas(candidate.shard_id) == 0;
+      return count_crashed_replicas(candidate.shard_id) == 0 &&
+             (!is_quorum_member(candidate.primary) ||
+              std::ranges::count_if(crashed_workers, is_quorum_member) < 2);
     });
     if (account != cluster.accounts.end()) crashed_workers.push_back(account->primary);
   }

@@ -86,7 +86,7 @@ TEST(QuorumGeneration, FirstOneStartsAboveTheStoredData) {
   EXPECT_GT(cluster.fetch_bound(0).value().timestamp, stored_timestamp);
 }
 
-TEST(QuorumGeneration, ShrinksToOneMemberOnlyWithOneWorker) {
+TEST(QuorumGeneration, LiveMajorityShrinksToOneMemberOnlyWithOneWorker) {
   QuorumTestCluster cluster(1, 3);
   cluster.workers[0]->crash_process();
   EXPECT_FALSE(cluster.wait_for_generation(2));
@@ -224,6 +224,24 @@ TEST(QuorumRecovery, FourDisksTolerateAPowerFailureAndOneOldCopy) {
   EXPECT_EQ(cluster.fetch_bound(1), (QuorumValues{ceiling, ceiling}));
 }
 
+TEST(QuorumRecovery, RestartWithoutARebootCountsAsASeal) {
+  QuorumTestCluster cluster(1, 5);
+  cluster.shard_ceiling = std::nullopt;
+  const QuorumValues values = stabilize_on_first_members(cluster, 3);
+  for (size_t index = 0; index < 3; ++index) cluster.workers[index]->crash_process();
+  cluster.workers[0]->restart_process();
+  EXPECT_EQ(cluster.fetch_bound(1), values);
+}
+
+TEST(QuorumRecovery, LastWorkerReplacesALostMajority) {
+  QuorumTestCluster cluster(1, 3);
+  cluster.workers[0]->crash_process();
+  cluster.workers[1]->crash_process();
+  cluster.get_node(0).is_abandoned = true;
+  ASSERT_TRUE(cluster.wait_for_generation(2));
+  EXPECT_THAT(list_member_ids(cluster), ElementsAre(3));
+}
+
 TEST(QuorumRecovery, EmptyDisksRequireTheCeilingsOfAllShards) {
   QuorumTestCluster cluster(1, 5);
   cluster.shard_ceiling = std::nullopt;
@@ -283,7 +301,7 @@ TEST_P(QuorumFence, PrecedesTheResponsesOfAWorker) {
       cluster_.simulator.run_until([&] { return worker_.quorum->get_generation_number() == 2; }));
   call_worker();
   EXPECT_FALSE(coordinator_.quorum->is_stable(values));
-  EXPECT_FALSE(coordinator_.quorum->is_snapshot_valid(values.timestamp, 1));
+  EXPECT_FALSE(coordinator_.quorum->is_snapshot_valid(1));
 }
 
 INSTANTIATE_TEST_SUITE_P(OnOpenConnection, QuorumFence, testing::Bool());

@@ -32,9 +32,13 @@ QuorumTestCluster::QuorumTestCluster(uint64_t seed, size_t worker_count, Timesta
                                      .zone = fmt::format("zone-{}", index % 3),
                                      .is_alive = true};
     workers.push_back(&simulator.add_process(name));
-    workers.back()->start_role([](SimulatedProcess& process) {
+    MemberRestartRecord* record = &restart_records_.emplace_back();
+    workers.back()->add_crash_handler([record](const CrashOptions& crash) {
+      if (crash.is_power_loss) std::construct_at(record);
+    });
+    workers.back()->start_role([record](SimulatedProcess& process) {
       return std::make_unique<QuorumMember>(process, start_rpc_server(process),
-                                            &process.get_file_system());
+                                            &process.get_file_system(), record);
     });
   }
   for (size_t index = 0; index < kClientCount; ++index) {
@@ -83,6 +87,7 @@ Task<> QuorumTestCluster::run_controller(RpcNode& rpc_node) {
 
 void QuorumTestCluster::replace_disk(size_t worker_index, const SimulatedDisk::Image& image) {
   workers[worker_index]->crash_process();
+  std::construct_at(&restart_records_[worker_index]);
   workers[worker_index]->get_disk().restore_image(image);
   workers[worker_index]->restart_process();
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "metadata/cluster_map.h"
+#include "metadata/quorum/member_restart_record.h"
 #include "metadata/quorum/quorum_client.h"
 #include "metadata/quorum/seal_counter.h"
 #include "simulation/runtime/simulator.h"
@@ -33,7 +34,7 @@ class QuorumTestCluster {
 
   static NodeId get_node_id(size_t worker_index) { return static_cast<NodeId>(worker_index + 1); }
   NodeInfo& get_node(size_t worker_index) { return map.nodes.at(get_node_id(worker_index)); }
-  // Restarts the worker on `image`.
+  // Reboots the worker on `image`.
   void replace_disk(size_t worker_index, const SimulatedDisk::Image& image);
   void crash_controllers();
   void restart_controllers();
@@ -61,6 +62,8 @@ class QuorumTestCluster {
   Task<std::optional<Timestamp>> fetch_shard_ceiling() { co_return shard_ceiling; }
   Task<> run_controller(RpcNode& rpc_node);
 
+  // Parallel to `workers`.
+  std::deque<MemberRestartRecord> restart_records_;
   SimulatedProcess* reference_process_ = nullptr;
   uint64_t state_version_ = 0;
 };
