@@ -5,6 +5,9 @@
 namespace tessera {
 namespace {
 
+// A function can serve many tables, and each of their versions.
+constexpr size_t kMaxKnownDescriptorCount = 16;
+
 class TransitionRowSource final : public RowSource {
  public:
   TransitionRowSource(std::vector<RowSpoolPtr> spools, TriggerType events, size_t first_column)
@@ -40,12 +43,21 @@ class TransitionRowSource final : public RowSource {
 
 TransitionTables::TransitionTables(const RelationDescriptor& relation,
                                    const TriggerDescriptor& trigger,
-                                   std::vector<RowSpoolPtr> spools)
+                                   std::vector<RowSpoolPtr> spools, std::vector<DescriptorPtr>& known_descriptors)
     : trigger_(trigger), spools_(std::move(spools)) {
   for (const std::string& name : {trigger.old_table_name, trigger.new_table_name}) {
     if (name.empty()) continue;
+    const auto known = std::ranges::find_if(known_descriptors, [&](const DescriptorPtr& table) {
+      return table->name == name && table->columns == relation.columns;
+    });
+    if (known != known_descriptors.end()) {
+      descriptors_.push_back(*known);
+      continue;
+    }
     descriptors_.push_back(std::make_shared<RelationDescriptor>(
         RelationDescriptor{.name = name, .columns = relation.columns}));
+    if (known_descriptors.size() == kMaxKnownDescriptorCount) known_descriptors.clear();
+    known_descriptors.push_back(descriptors_.back());
   }
 }
 

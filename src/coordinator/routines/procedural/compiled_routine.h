@@ -10,6 +10,8 @@ namespace tessera::procedural {
 struct SessionStatement : CachedStatement {
   // Null without `is_compiled`.
   std::shared_ptr<const CompiledStatement> compiled{};
+  // The transition tables that the statement has named at its compilation.
+  std::vector<DescriptorPtr> transition_tables{};
 };
 
 // A parsed body with its plans. The calls of a routine on one event loop share it.
@@ -30,6 +32,8 @@ struct CompiledRoutine : ParsedRoutine {
   bool is_cached = false;
   // Set once a trigger has loaded it.
   std::optional<TriggerAnalysis> trigger_analysis;
+  // For the constructor of TransitionTables.
+  std::vector<DescriptorPtr> transition_tables;
 };
 
 Task<std::shared_ptr<CompiledRoutine>> compile_routine(SessionContext& session,

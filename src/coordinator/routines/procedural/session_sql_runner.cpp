@@ -76,13 +76,16 @@ bool is_undoable_statement(const CompiledStatement& compiled) {
          compiled.find_node<ast::DoStatement>() != nullptr;
 }
 
-bool has_transition_table_name(const SessionContext& session, const CompiledStatement& compiled) {
+std::vector<DescriptorPtr> list_named_transition_tables(const SessionContext& session,
+                                                        const CompiledStatement& compiled) {
   const TransitionTables* tables = session.statement->transition_tables;
-  return tables != nullptr &&
-         std::ranges::any_of(tables->get_descriptors(), [&](const DescriptorPtr& table) {
-           return std::ranges::count(compiled.syntax->referenced_tables, table->name,
-                                     &ast::TableName::name) > 0;
-         });
+  std::vector<DescriptorPtr> result;
+  if (tables == nullptr) return result;
+  for (const DescriptorPtr& table : tables->get_descriptors()) {
+    if (std::ranges::count(compiled.syntax->referenced_tables, table->name, &ast::TableName::name) > 0)
+      result.push_back(table);
+  }
+  return result;
 }
 
 std::shared_ptr<SessionStatement> copy_syntax(const CachedStatement& statement) {
@@ -118,8 +121,8 @@ SessionSqlRunner::StatementUse& SessionSqlRunner::get_use(const EmbeddedSql& sql
       shared.cache_generation == session_.loop.descriptor_cache.get_generation() &&
       shared.scope_id == session_.catalog.get_scope_id() &&
       std::ranges::none_of(cached.compiled->statistics_uses, &StatisticsUse::is_outdated);
-  if (has_transition_table_name(session_, *cached.compiled)) {
-    // The plan can be that of another trigger, for which such a name means a stored table.
+  if (list_named_transition_tables(session_, *cached.compiled) != cached.transition_tables) {
+    // The plan is that of another trigger, for which such a name means another table.
     use.cached = std::make_shared<SessionStatement>();
   } else {
     use.cached = is_current ? shared.statement : copy_syntax(cached);
@@ -150,6 +153,7 @@ Task<> SessionSqlRunner::compile_statement(const EmbeddedSql& sql) {
     statement->has_fixed_result = false;
     cached->compiled = statement->compiled;
     cached->is_compiled = true;
+    cached->transition_tables = list_named_transition_tables(session_, *cached->compiled);
     // Only a statement is authorized.
     if (const CompiledStatement& compiled = *cached->compiled;
         compiled.plan && compiled.relations.empty() && compiled.relation_uses.empty())
