@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <exception>
 #include <utility>
 
@@ -73,6 +74,21 @@ bool is_plain_scan(const PlanNode& node) {
          is_plain_scan(*node.inputs[0]);
 }
 
+// Whether `node` is like the check of a foreign key: it locks rows FOR KEY SHARE, and uses only
+// their primary key. No increment can change its result.
+bool locks_only_keys(const PlanNode& node) {
+  if (node.inputs.size() != 1) return false;
+  const auto* lock = std::get_if<LockNode>(&node.operation);
+  if (lock == nullptr) return locks_only_keys(*node.inputs[0]);
+  const auto* scan = std::get_if<ScanNode>(&node.inputs[0]->operation);
+  const auto is_key_column = [&](uint32_t index) {
+    return std::ranges::count(scan->relation->primary_key, index) > 0;
+  };
+  return lock->policy.mode == kKeyShareLock && scan != nullptr &&
+         std::ranges::all_of(scan->filter_columns, is_key_column) &&
+         std::ranges::all_of(scan->output_columns, is_key_column);
+}
+
 class FragmentExecution final : public ProgramExecution {
  public:
   FragmentExecution(ProgramCache& cache, std::string_view program, std::string_view arguments,
@@ -105,6 +121,7 @@ class FragmentExecution final : public ProgramExecution {
         co_await context_.access->fix_snapshot(context_.access->get_shards()[0],
                                                find_scan(*program_->root)->relation->id);
       }
+      if (locks_only_keys(*program_->root)) context_.access->ignore_pending_increments();
       is_plain_scan_ = is_plain_scan(*program_->root);
       root_ = create_operator(*program_->root, context_);
     }

@@ -400,11 +400,7 @@ PlannedStatement plan_statement(const ast::Statement& statement, const BindingCo
     return result;
   };
   BoundStatement bound = bind_syntax(context);
-  const auto is_referenced = [&](const auto& table) {
-    return std::ranges::count(query.referenced_tables, table->name, &ast::TableName::name) > 0;
-  };
-  const bool is_cacheable =
-      !bound.depends_on_session && std::ranges::none_of(context.transition_tables, is_referenced);
+  const bool is_cacheable = !bound.depends_on_session;
   const auto* select = std::get_if<BoundSelect>(&bound.node);
   const uint64_t max_row_count = select != nullptr && select->set_returning_calls.empty()
                                      ? derive_max_row_count(*select)

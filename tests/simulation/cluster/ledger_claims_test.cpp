@@ -7,6 +7,7 @@
 #include "simulation/cluster/exclusive_increment_count.h"
 #include "simulation/cluster/faulted_workload.h"
 #include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -88,6 +89,36 @@ TEST_F(LedgerClaims, UpsertOfTheIncrementedRowHasTheIncrement) {
       kDeposit);
   EXPECT_EQ(cluster_.run_query(client_, text), "10");
   EXPECT_EQ(client_.get_rerun_count(), 1);
+}
+
+TEST_F(LedgerClaims, ForeignKeyCheckDoesNotWaitForAPreparedIncrement) {
+  const auto& account = cluster_.accounts[0];
+  const auto& home_account = cluster_.find_remote_account(account);
+  ASSERT_EQ(
+      cluster_.run_with_retries(fmt::format(
+          "CREATE TABLE totals (id int PRIMARY KEY, total int);"
+          "SELECT create_distributed_table('totals', 'id'); INSERT INTO totals VALUES ({}, 0)",
+          account.id)),
+      "");
+  cluster_.intercept_request<proto::PrepareRequest>([&] {
+    cluster_.simulator.block_link(cluster_.coordinators[0].process, *home_account.primary);
+  });
+  const Reply reply = ScenarioCluster::start_query(
+      client_, fmt::format("{}; UPDATE totals SET total = total + 1 WHERE id = {}",
+                           make_deposit(home_account), account.id));
+  cluster_.simulator.run_for(20ms);
+  const auto start_lock = [&](std::string_view columns) {
+    return ScenarioCluster::start_query(
+        open_client(cluster_, 1),
+        fmt::format("SELECT {} FROM totals WHERE id = {} FOR KEY SHARE", columns, account.id));
+  };
+  const Reply key_reply = start_lock("id");
+  const Reply total_reply = start_lock("total");
+  cluster_.simulator.run_for(60ms);
+  EXPECT_EQ(*key_reply, std::to_string(account.id));
+  EXPECT_EQ(*total_reply, std::nullopt);
+  cluster_.heal_cluster();
+  cluster_.wait_for_reply(reply);
 }
 
 TEST_F(LedgerClaims, HandlerDoesNotGetTheErrorOfARerun) {

@@ -43,7 +43,8 @@ class TransitionRowSource final : public RowSource {
 
 TransitionTables::TransitionTables(const RelationDescriptor& relation,
                                    const TriggerDescriptor& trigger,
-                                   std::vector<RowSpoolPtr> spools, std::vector<DescriptorPtr>& known_descriptors)
+                                   std::vector<RowSpoolPtr> spools,
+                                   std::vector<DescriptorPtr>& known_descriptors)
     : trigger_(trigger), spools_(std::move(spools)) {
   for (const std::string& name : {trigger.old_table_name, trigger.new_table_name}) {
     if (name.empty()) continue;

@@ -11,7 +11,8 @@ class TransitionTables {
   // `spools` are the TriggerEvents::rows of `relation`. Equal elements of `known_descriptors` are
   // reused and new ones are added to it, so that the firings of a function can share their plans.
   TransitionTables(const RelationDescriptor& relation, const TriggerDescriptor& trigger,
-                   std::vector<std::shared_ptr<RowSpool>> spools, std::vector<DescriptorPtr>& known_descriptors);
+                   std::vector<std::shared_ptr<RowSpool>> spools,
+                   std::vector<DescriptorPtr>& known_descriptors);
 
   [[nodiscard]] std::span<const DescriptorPtr> get_descriptors() const { return descriptors_; }
   // Returns null unless `relation` is one of those descriptors.

@@ -82,7 +82,8 @@ std::vector<DescriptorPtr> list_named_transition_tables(const SessionContext& se
   std::vector<DescriptorPtr> result;
   if (tables == nullptr) return result;
   for (const DescriptorPtr& table : tables->get_descriptors()) {
-    if (std::ranges::count(compiled.syntax->referenced_tables, table->name, &ast::TableName::name) > 0)
+    if (std::ranges::count(compiled.syntax->referenced_tables, table->name, &ast::TableName::name) >
+        0)
       result.push_back(table);
   }
   return result;

@@ -20,7 +20,8 @@ class StoredTrigger final : public TriggerFunction {
   [[nodiscard]] bool can_change_column(const std::string& name) const override;
   // The argument is as in TransitionTables.
   void set_transition_rows(std::vector<std::shared_ptr<RowSpool>> spools) {
-    transition_tables_ = std::make_unique<TransitionTables>(relation_, trigger_, std::move(spools), routine_->transition_tables);
+    transition_tables_ = std::make_unique<TransitionTables>(relation_, trigger_, std::move(spools),
+                                                            routine_->transition_tables);
   }
 
  private:
