@@ -12,9 +12,8 @@ from pathlib import Path
 import psycopg
 from common.cluster_setup import (add_core_arguments, create_application_role, get_endpoints,
                                   run_default_cluster, use_cores)
-from harness.cluster import Cluster
+from harness.local_cluster import LocalCluster
 from harness.postgres_server import run_postgres_server
-from psycopg.conninfo import make_conninfo
 
 INITIAL_BALANCE = 10**9
 TABLES = """
@@ -54,7 +53,8 @@ WORKLOADS = {
         INSERT INTO postings SELECT id, gen_random_uuid(), :change FROM low
         UNION ALL SELECT id, gen_random_uuid(), -(:change)::bigint FROM high""",
     "counter_upsert": """INSERT INTO api_usage VALUES (:source, 1, now()) ON CONFLICT (customer_id)
-        DO UPDATE SET call_count = api_usage.call_count + 1, last_call_at = excluded.last_call_at""",
+        DO UPDATE SET call_count = api_usage.call_count + 1,
+            last_call_at = excluded.last_call_at""",
     "counter_trigger": "INSERT INTO events (page_id, byte_count) VALUES (:source, :amount)",
 }
 AUDIT = f"""
@@ -109,7 +109,7 @@ def run_workload(endpoints: list[str], name: str, seconds: int,
     return rate, transaction_count
 
 
-def count_exclusive_increments(cluster: Cluster) -> float:
+def count_exclusive_increments(cluster: LocalCluster) -> float:
     return sum(cluster.read_metric(name, "exclusive_increments_total")
                for role in ("coordinator", "worker") for name in cluster.list_nodes(role))
 
@@ -128,6 +128,7 @@ def main() -> None:
             postgres = cleanup.enter_context(run_postgres_server(
                 fsync="on", shared_buffers="2GB", max_connections=str(arguments.clients + 10)))
         cluster = cleanup.enter_context(run_default_cluster(arguments))
+        assert isinstance(cluster, LocalCluster)
         owners = {"Tessera": get_endpoints(cluster), "PostgreSQL": [postgres.uri] * 2}
         for server_name, endpoints in owners.items():
             load_server(endpoints[0], arguments.keys, is_distributed=server_name == "Tessera")

@@ -238,7 +238,8 @@ def test_results_equal_those_of_postgres(ledger, postgres):
 
 
 @pytest.mark.parametrize("text, reason", [
-    (f"BEGIN ISOLATION LEVEL REPEATABLE READ; {UPSERT.format(amount=1)}; COMMIT", "isolation_level"),
+    (f"BEGIN ISOLATION LEVEL REPEATABLE READ; {UPSERT.format(amount=1)}; COMMIT",
+     "isolation_level"),
     ("SET work_mem = '8MB'; INSERT INTO entries (account_id, amount) VALUES (1, 1)", "interactive"),
     ("SELECT deposit(1, 1) FROM gates WHERE id = 1 FOR UPDATE", "order_dependence"),
     (f"{DEPOSIT} RETURNING balance", "statement_form"),
