@@ -41,6 +41,9 @@ class Claims : public testing::Test {
         "RETURNING price",
         quantity);
   }
+  static std::string make_note(const ScenarioCluster::Account& account) {
+    return fmt::format("UPDATE accounts SET note = 'a' WHERE id = {}", account.id);
+  }
   std::string poll_reply(const Reply& reply) {
     std::ignore = cluster_.simulator.run_until([&] { return reply->has_value(); }, 100ms);
     return reply->value_or(kWaits);
@@ -170,8 +173,7 @@ TEST_F(Claims, FailureOnTheCommittedRowDoesNotWaitForAnOpenRestock) {
 
 TEST_F(Claims, SaleSeesAnAcknowledgedRestockThatIsStillPrepared) {
   create_stock(0);
-  const Transaction restock = begin_with(
-      fmt::format("UPDATE accounts SET note = 'a' WHERE id = {}", find_account(1).id), "");
+  const Transaction restock = begin_with(make_note(find_account(1)), "");
   end_with(restock, "UPDATE stock SET available = available + 5 WHERE id = 1");
   end_with(restock, "COMMIT");
   // The shard of `stock` cannot log the outcome.
@@ -260,7 +262,7 @@ TEST_P(ClaimsInDoubt, IncrementWaitsForARestoredClaim) {
   ASSERT_EQ(cluster_.run_with_retries(
                 fmt::format("ALTER TABLE stock ALTER available SET (escrow = {})", GetParam())),
             "");
-  const Transaction guarded = begin_with(make_deposit(find_account(2)), "");
+  const Transaction guarded = begin_with(make_note(find_account(2)), "");
   end_with(guarded, "UPDATE stock SET available = available - 1 WHERE id = 1 AND available >= 10");
   find_account(2).primary->pause_process();
   ASSERT_EQ(run_query(guarded.client, "COMMIT"), kWaits);
