@@ -49,7 +49,8 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [local-outages](local-outages.md) | Shared memory proves a restarted disk current, and unavailable shards fail at once. |
 | [lost-members](lost-members.md) | A clean stop is recorded in etcd, and an operator can abandon a worker. |
 | [proof-of-current-replicas](proof-of-current-replicas.md) | An abandonment waits out a lease, and witnesses remember each worker's syncs. |
-| [retired-relations](retired-relations.md) | The source of a rewrite stays until all replicas have its commit, so that a repair can repeat it. |
+| [retired-relations](retired-relations.md) | Until 0.8, the source of a rewrite stayed until all replicas had its commit, so that a repair could repeat it. |
+| [replica-barrier](replica-barrier.md) | A schema change waits for all replicas or has the late ones recorded, so an abandonment refuses instead of repairing. |
 | [undetectable-faults](undetectable-faults.md) | Which faults no protocol can detect, and which refusals must stay. |
 | [system-assumptions](system-assumptions.md) | A shard's log allocates ids, and EIO counts as corruption. |
 | [consistency-check](consistency-check.md) | Replicas are compared at a snapshot, without a log entry. |

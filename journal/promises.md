@@ -124,7 +124,7 @@ directory and `.md`, or the original requirements, which are not in the reposito
 |REP-10|A hung node exits with 1, 20 s after SIGTERM, 10 s after SIGINT or 1 s after a second signal.|failures|
 |REP-11|A cleanly stopped worker counts toward a majority at once if the controller has kept leading.|failures|
 |REP-12|Restarting workers one at a time, with `admin wait` after each, causes no client error if overlapping writers last under 1.4 s.|moves|
-|REP-13|Abandoning one of three workers loses nothing; `abandon` waits for 20 s of silence and refuses a last replica; an abandoned directory stays unchanged.|failures|
+|REP-13|Abandoning one of three workers loses nothing; `abandon` waits for 20 s of silence and refuses a last replica and one that lacks a schema change; if forced, each table has its older rows or gives 55000; an abandoned directory stays unchanged.|failures|
 |REP-14|A worker silent for `--replacement-delay` (300 s) has its replicas replaced.|shards|
 |REP-15|A shard's replicas are in as many zones as possible.|deployment|
 |REP-16|A coordinator that reaches no controller follows failovers and moves through the workers.|CHANGELOG|

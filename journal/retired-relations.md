@@ -1,5 +1,7 @@
 # Keeping the source of a rewrite
 
+Releases 0.5 to 0.8 worked this way. [The replica barrier](replica-barrier.md) has replaced it.
+
 An abandonment of two workers may lose the commits that the third lacks. A rewrite is one commit that moves every row, so
 [losing it lost rows of any age](bugs/lost-rewrite-loses-earlier-rows.md).
 

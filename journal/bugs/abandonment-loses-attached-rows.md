@@ -11,3 +11,5 @@ because a `DETACH` beside a default partition deletes them in its own transactio
 **Limit:** If the root is dropped after a lost `DETACH`, the log reports the missing rows, and nothing saves them.
 
 **Tests:** `test_abandonment_keeps_rows_of_partitions`.
+
+**Closed in 0.9:** [the replica barrier](../replica-barrier.md) has replaced the repair, and the tests above. The abandonment refuses, and if it is forced, so does the table.

@@ -19,3 +19,5 @@ A row identity that survives an update of the key would change the row format, a
 `test_lost_key_update_repeats_and_omits_rows` is an expected failure.
 
 The saved text had the rewrite's `extra_float_digits`, which could round floating-point values. Saving now sets it to 1. This was checked by hand, and has no test.
+
+**Closed in 0.9:** [the replica barrier](../replica-barrier.md) has replaced the repair, and the tests above. The abandonment refuses, and if it is forced, so does the table.

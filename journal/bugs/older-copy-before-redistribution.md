@@ -1,6 +1,6 @@
 # A survivor from before a completed redistribution lacks rows of any age
 
-**Found by:** the list of known bugs. It is open.
+**Found by:** the list of known bugs.
 
 **Symptom:** An abandonment continued with an older copy of a disk, and the table had 163 of 200 rows.
 
@@ -10,3 +10,5 @@
 A table would then never free those rows, even after `DELETE`.
 
 **Tests:** `test_older_copy_keeps_each_row_that_a_disk_has` checks that the repair loses no other row, with two and three replicas. `test_older_copy_loses_rows_of_redistributed_table` is an expected failure.
+
+**Closed in 0.9:** [the replica barrier](../replica-barrier.md) has replaced the repair, and the tests above. The abandonment refuses, and if it is forced, so does the table.

@@ -1,6 +1,6 @@
 # Two lost rewrites, the first with random keys, undo the updates of intact shards
 
-**Found by:** reading the repair after an abandonment. It is open.
+**Found by:** reading the repair after an abandonment.
 
 **Symptom:** The table returns to the rows from before both rewrites, and the intact shards' rows go to `NAME_unconverted`.
 
@@ -15,3 +15,5 @@ and the repair omitted 18 of 100 rows and repeated 19, where 0.7 has each row on
 By reasoning, checking the rows at the join would not be enough: a [lost update of the old keys](lost-key-update-hides-rows.md), before the first rewrite, misleads the replay too.
 
 **Tests:** `test_random_keys_before_redistribution_lose_updates` is an expected failure. `test_update_of_lost_serial_key_keeps_each_row_once` fails with the chained manifest.
+
+**Closed in 0.9:** [the replica barrier](../replica-barrier.md) has replaced the repair, and the tests above. The abandonment refuses, and if it is forced, so does the table.

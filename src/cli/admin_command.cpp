@@ -34,6 +34,7 @@ struct AdminArguments {
   std::string node_name;
   int replica_count = 0;
   bool is_dry_run = false;
+  bool accepts_table_loss = false;
   uint32_t timeout_seconds = 3600;
 };
 
@@ -119,6 +120,7 @@ AdminResponse send_request(const AdminArguments& arguments, AdminRequest::Kind k
   request.set_shard_id(arguments.shard_id);
   request.set_node_name(arguments.node_name);
   request.set_replica_count(arguments.replica_count);
+  request.set_accepts_table_loss(arguments.accepts_table_loss);
 
   ProgressBar progress_bar(request.kind());
   AdminResponse response;
@@ -286,6 +288,9 @@ void add_admin_command(CLI::App& app) {
   abandon->add_flag("--accept-data-loss")
       ->description("Commits that only abandoned workers had are lost")
       ->required();
+  abandon->add_flag("--accept-table-loss", arguments->accepts_table_loss,
+                    "Continue even with replicas that lack schema changes. The affected tables "
+                    "then refuse all statements but DROP");
   for (CLI::App* command :
        {abandon,
         add_command("move", "Make a worker the primary of a shard", AdminRequest::MOVE_SHARD),

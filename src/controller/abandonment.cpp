@@ -1,10 +1,15 @@
 #include "controller/abandonment.h"
 
+#include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
+#include <vector>
 
 #include "controller/leader_election.h"
+#include "controller/schema_lags.h"
 #include "metadata/id_block_allocator.h"
 #include "replication/protocol_constants.h"
 
@@ -15,15 +20,6 @@ namespace {
 // from a deposed leader, which can grant one until its own lease expires.
 constexpr Duration kLeaseExpiryDelay =
     add_drift_margin(kLeaderLeaseDuration + kRegistrationLeaseDuration);
-
-// True if a target of the move of `shard` is running and has finished its copy.
-bool has_complete_target(const StateChange& change, const proto::ClusterShardRecord& shard) {
-  return std::ranges::any_of(get_replicas(shard).last(shard.added_replica_count()), [&](NodeId id) {
-    const proto::ClusterNodeRecord& node = change.get_node(id);
-    return node.is_alive() && !node.is_abandoned() &&
-           change.monitor.has_complete_replica(node, shard);
-  });
-}
 
 // A stopped worker has sent no heartbeat to a new leader.
 bool is_empty_replica(const StateChange& change, const proto::ClusterShardRecord& shard,
@@ -37,6 +33,82 @@ bool is_empty_replica(const StateChange& change, const proto::ClusterShardRecord
           }));
 }
 
+// Returns the replicas that have data of `shard` without `abandoned_id`. The target of a move
+// counts if it is running and has finished its copy.
+std::vector<NodeId> list_survivors(const StateChange& change,
+                                   const proto::ClusterShardRecord& shard, NodeId abandoned_id) {
+  std::vector<NodeId> survivor_ids;
+  for (const NodeId id : get_old_replicas(shard)) {
+    if (id != abandoned_id && !is_lost_replica(change, shard, id)) survivor_ids.push_back(id);
+  }
+  for (const NodeId id : get_replicas(shard).last(shard.added_replica_count())) {
+    const proto::ClusterNodeRecord& node = change.get_node(id);
+    if (node.is_alive() && !node.is_abandoned() && change.monitor.has_complete_replica(node, shard))
+      survivor_ids.push_back(id);
+  }
+  return survivor_ids;
+}
+
+// Returns the shards of `worker` whose survivors can all lack a schema change, by survivor. Throws
+// if a shard has no survivor.
+std::map<NodeId, std::vector<ShardId>> list_lagging_survivors(
+    const StateChange& change, const proto::ClusterNodeRecord& worker) {
+  std::map<NodeId, std::vector<ShardId>> shard_ids_by_survivor;
+  for (const proto::ClusterShardRecord& shard : change.next.shards) {
+    const std::vector<NodeId> survivor_ids = list_survivors(change, shard, worker.id());
+    if (survivor_ids.empty()) {
+      throw SqlError(SqlState::kObjectNotInPrerequisiteState,
+                     R"(worker "{}" has the last replica of shard {})", worker.name(), shard.id())
+          .with_hint("Start the worker, or restore a backup into a new cluster.");
+    }
+    const auto can_lack_schema_change = [&](NodeId id) {
+      return has_missing_log(shard, id) || has_schema_lag(change.get_node(id), shard.id());
+    };
+    if (!has_replica(shard, worker.id()) ||
+        !std::ranges::all_of(survivor_ids, can_lack_schema_change))
+      continue;
+    for (const NodeId id : survivor_ids) shard_ids_by_survivor[id].push_back(shard.id());
+  }
+  return shard_ids_by_survivor;
+}
+
+std::string describe_lagging_survivor(const StateChange& change, NodeId survivor_id,
+                                      std::span<const ShardId> shard_ids) {
+  const proto::ClusterNodeRecord& survivor = change.get_node(survivor_id);
+  const proto::SchemaLagRecord& lag = survivor.schema_lag();
+  const bool is_outdated = std::ranges::any_of(shard_ids, [&](ShardId shard_id) {
+    return has_missing_log(change.next.shards[shard_id], survivor_id) ||
+           std::ranges::binary_search(lag.outdated_shard_ids(), shard_id);
+  });
+  const std::string subject = fmt::format(R"(Worker "{}" would be left with {} shards, and)",
+                                          survivor.name(), shard_ids.size());
+  if (is_outdated) {
+    return subject +
+           " has started with an older copy of its directory. It lacks the changes of all tables "
+           "since that copy.";
+  }
+  const bool is_truncated =
+      std::cmp_greater_equal(lag.object_names_size(), SchemaLag::kMaxObjectCount);
+  return fmt::format("{} has missed changes of: {}{}.", subject,
+                     absl::StrJoin(lag.object_names(), ", "), is_truncated ? " and others" : "");
+}
+
+SqlError make_table_loss_error(const StateChange& change, const proto::ClusterNodeRecord& worker,
+                               const std::map<NodeId, std::vector<ShardId>>& survivors) {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(survivors.size());
+  for (const auto& [id, shard_ids] : survivors)
+    descriptions.push_back(describe_lagging_survivor(change, id, shard_ids));
+  return SqlError(SqlState::kObjectNotInPrerequisiteState,
+                  R"(abandoning worker "{}" would lose schema changes)", worker.name())
+      .with_detail(absl::StrJoin(descriptions, "\n"))
+      .with_hint(
+          "Start the worker, or restore the archive into a new cluster with `tessera restore URL`. "
+          "With --accept-table-loss, the shards continue without those changes, and the affected "
+          "tables refuse all statements until you drop them. `tessera restore URL --table` can "
+          "then restore each one.");
+}
+
 }  // namespace
 
 bool is_lost_replica(const StateChange& change, const proto::ClusterShardRecord& shard,
@@ -44,22 +116,16 @@ bool is_lost_replica(const StateChange& change, const proto::ClusterShardRecord&
   return change.get_node(node_id).is_abandoned() || is_empty_replica(change, shard, node_id);
 }
 
-bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
+bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker,
+                    bool accepts_table_loss) {
   if (worker.is_alive()) {
     throw SqlError(SqlState::kObjectNotInPrerequisiteState, R"(worker "{}" is running)",
                    worker.name());
   }
   ClusterState& state = change.next;
-  for (const proto::ClusterShardRecord& shard : state.shards) {
-    if (std::ranges::all_of(
-            get_old_replicas(shard),
-            [&](NodeId id) { return id == worker.id() || is_lost_replica(change, shard, id); }) &&
-        !has_complete_target(change, shard)) {
-      throw SqlError(SqlState::kObjectNotInPrerequisiteState,
-                     R"(worker "{}" has the last replica of shard {})", worker.name(), shard.id())
-          .with_hint("Start the worker, or restore a backup into a new cluster.");
-    }
-  }
+  const auto lagging_survivors = list_lagging_survivors(change, worker);
+  if (!lagging_survivors.empty() && !accepts_table_loss)
+    throw make_table_loss_error(change, worker, lagging_survivors);
   if (std::min(change.monitor.get_heartbeat_age(worker), change.monitor.get_term_duration()) <
       kLeaseExpiryDelay) {
     return false;
@@ -73,11 +139,21 @@ bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker) {
   abandonment.set_max_id_block(state.max_id_block);
   abandonment.set_max_timestamp(change.monitor.get_reported_maxima().timestamp);
   change.mark_changed(worker);
+  for (const auto& [survivor_id, shard_ids] : lagging_survivors)
+    spdlog::warn("{}", describe_lagging_survivor(change, survivor_id, shard_ids));
+  SchemaLagEditor lags(change);
   for (proto::ClusterShardRecord& shard : state.shards) {
     if (!has_replica(shard, worker.id()) || shard.missing_logs().empty()) continue;
+    // A further abandonment must not rely on these replicas either.
+    for (const proto::MissingLog& log : shard.missing_logs())
+      lags.open_lag(log.node_id()).outdated_shard_ids.insert(shard.id());
     shard.clear_missing_logs();
     change.mark_changed(shard);
   }
+  for (const auto& [survivor_id, shard_ids] : lagging_survivors) {
+    for (const ShardId shard_id : shard_ids) lags.remove_shard(survivor_id, shard_id);
+  }
+  lags.store_lags();
   spdlog::warn("abandoning the data of {}", worker.name());
   return true;
 }

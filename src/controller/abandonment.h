@@ -10,8 +10,9 @@ namespace tessera {
 bool is_lost_replica(const StateChange& change, const proto::ClusterShardRecord& shard,
                      NodeId node_id);
 
-// Returns false if the request has to wait. Throws SqlError before it changes anything.
-bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker);
+// Returns false if the request has to wait. Throws SqlError before it changes anything, also if all
+// remaining replicas of a shard can lack a schema change and `accepts_table_loss` is false.
+bool abandon_worker(StateChange& change, proto::ClusterNodeRecord& worker, bool accepts_table_loss);
 
 // True if the sender of `heartbeat` has data from before the abandonment of `node`.
 bool has_abandoned_data(const proto::ClusterNodeRecord& node,

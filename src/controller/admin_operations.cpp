@@ -115,7 +115,7 @@ class OperationStarter {
         remove_node();
         return true;
       case AdminRequest::ABANDON_WORKER:
-        return abandon_worker(change_, get_worker());
+        return abandon_worker(change_, get_worker(), request_.accepts_table_loss());
       case AdminRequest::SKIP_TRANSACTION_IDS:
         skip_transaction_ids();
         return true;

@@ -84,6 +84,14 @@ inline bool has_replica(const proto::ClusterShardRecord& shard, NodeId node_id) 
   return std::ranges::count(shard.replicas(), node_id) > 0;
 }
 
+// True if the SchemaLag of `node` has the shard.
+inline bool has_schema_lag(const proto::ClusterNodeRecord& node, ShardId shard_id) {
+  const proto::SchemaLagRecord& lag = node.schema_lag();
+  return std::ranges::binary_search(lag.shards(), shard_id, {},
+                                    &proto::SchemaLagRecord::Shard::id) ||
+         std::ranges::binary_search(lag.outdated_shard_ids(), shard_id);
+}
+
 inline bool has_missing_log(const proto::ClusterShardRecord& shard, NodeId node_id) {
   return std::ranges::count(shard.missing_logs(), node_id, &proto::MissingLog::node_id) > 0;
 }

@@ -474,7 +474,7 @@ class Controller::Service {
     if (std::ranges::any_of(heartbeat.shard_progress(), &proto::ShardProgressReport::is_drained) ||
         (heartbeat.has_progress() &&
          (!state_.active_moves.empty() || !heartbeat.shard_progress().empty())) ||
-        heartbeat.final_log_id() != 0) {
+        heartbeat.final_log_id() != 0 || !heartbeat.new_schema_lags().empty()) {
       request_change();
     }
     response.set_is_handover_pending(

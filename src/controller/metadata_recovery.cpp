@@ -8,6 +8,7 @@
 #include "controller/coordinator_exit.h"
 #include "controller/move_planner.h"
 #include "controller/replica_count.h"
+#include "controller/schema_lags.h"
 #include "controller/worker_succession.h"
 
 #include "metadata/quorum/seal_counter.h"
@@ -78,6 +79,8 @@ void adopt_node(const proto::ClusterNodeRecord& node, const MapHistory& history,
   const proto::ClusterNodeRecord& latest = get_order(node) > get_order(previous) ? node : previous;
   recorded.set_is_abandoned(latest.is_abandoned());
   if (latest.has_abandonment()) *recorded.mutable_abandonment() = latest.abandonment();
+  adopt_schema_lag(previous, recorded);
+  adopt_schema_lag(node, recorded);
 }
 
 void adopt_nodes(StateChange& change, const proto::ClusterMapDelta& map) {

@@ -454,7 +454,8 @@ proto::ClusterStatusResponse NodeMonitor::build_status(const ClusterState& state
       // A worker that only one coordinator cannot reach still replicates.
       if (!is_ready(node) || has_confirmed_suspicion(node) || is_stopping(node) ||
           !has_no_lag_since(*find_status(node), shard.id(), find_status(node)->heartbeat_time) ||
-          has_missing_log(shard, id) || std::ranges::count(shard.unannounced_replicas(), id) > 0) {
+          has_missing_log(shard, id) || std::ranges::count(shard.unannounced_replicas(), id) > 0 ||
+          has_schema_lag(node, shard.id())) {
         lagging_ids.insert(id);
         is_under_replicated = true;
       }

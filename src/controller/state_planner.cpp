@@ -13,6 +13,7 @@
 #include "controller/move_creation.h"
 #include "controller/move_planner.h"
 #include "controller/placement.h"
+#include "controller/schema_lags.h"
 #include "controller/upgrades.h"
 #include "controller/worker_succession.h"
 #include "controller/zone_spread.h"
@@ -49,6 +50,7 @@ class StatePlanner {
       update_confirmations();
       record_initialized_shards();
       update_majorities();
+      update_schema_lags(change_);
     }
     if (!next_.shards.empty()) assign_cluster_version(change_);
     for (PendingOperation& operation : operations) start_operation(change_, operation);
@@ -97,6 +99,7 @@ class StatePlanner {
       node.set_is_draining(previous.is_draining());
       node.set_is_abandoned(previous.is_abandoned());
       if (previous.has_abandonment()) *node.mutable_abandonment() = previous.abandonment();
+      adopt_schema_lag(previous, node);
       node.set_has_verified_log(has_verified_log);
       node.set_has_restart_proof(has_restart_proof);
       if (has_restart_proof) {

@@ -4,8 +4,8 @@
 #include "common/shared_memory_pool.h"
 #include "coordinator/background_scheduler.h"
 #include "coordinator/backup/backup_service.h"
+#include "coordinator/commands/ddl/abandonment_watcher.h"
 #include "coordinator/commands/ddl/background_transaction.h"
-#include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/temporary_tables.h"
 #include "coordinator/introspection/monitoring/statistics_views.h"
 #include "coordinator/introspection/progress/progress_views.h"
@@ -117,7 +117,7 @@ Coordinator::Coordinator(Runtime& runtime, const CoordinatorOptions& options)
     loop.event_loop.spawn_task(confirm_departures(loop));
     if (index == 0) watch_for_abandoned_schemas(loop);
     if (index == 0) watch_for_abandoned_states(loop);
-    if (index == 0) repair_tables_after_abandonments(loop);
+    if (index == 0) watch_for_abandonments(loop);
     if (index == 0) loop.event_loop.spawn_task(prefetch_descriptors(loop));
     if (index == 0) loop.event_loop.spawn_task(schedule_background_work(loop, id_allocator));
     register_analyze_handler(loop);

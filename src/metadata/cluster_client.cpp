@@ -15,6 +15,7 @@
 #include "metadata/map_file.h"
 #include "metadata/map_history.h"
 #include "metadata/membership.pb.h"
+#include "metadata/schema_lag_codec.h"
 #include "metadata/usage_marker.h"
 #include "runtime/network.h"
 
@@ -45,6 +46,10 @@ void merge_report(const LoopReport& report, proto::NodeHeartbeatRequest& request
     entry.set_shard_id(follower.shard_id);
     entry.set_node_id(follower.node_id);
   }
+  for (const SchemaLagUpdate& update : report.new_schema_lags)
+    *request.add_new_schema_lags() = encode_schema_lag_update(update);
+  for (const SchemaLagUpdate& update : report.ended_schema_lags)
+    *request.add_ended_schema_lags() = encode_schema_lag_update(update);
   request.set_has_unmapped_epoch(request.has_unmapped_epoch() || report.has_unmapped_epoch);
   request.set_max_timestamp(std::max(request.max_timestamp(), report.max_timestamp));
   request.set_max_clock(std::max(request.max_clock(), report.clock));

@@ -51,6 +51,13 @@ struct LaggingFollower {
   NodeId node_id = 0;
 };
 
+// Entries of the SchemaLag of worker `node_id`, and the epochs of the primaries that report them.
+struct SchemaLagUpdate {
+  NodeId node_id = 0;
+  SchemaLag lag{};
+  std::map<ShardId, Epoch> epochs{};
+};
+
 // What one event loop contributes to its node's heartbeat.
 struct LoopReport {
   // Workers: the shards whose primary is here and does not serve requests.
@@ -62,6 +69,9 @@ struct LoopReport {
   // Workers: the lagging replicas that have caught up once since the process started.
   std::vector<ShardId> current_lagging_shards;
   std::vector<LaggingFollower> lagging_followers;
+  // Workers: the entries that schema changes wait for, and those whose replicas have caught up.
+  std::vector<SchemaLagUpdate> new_schema_lags;
+  std::vector<SchemaLagUpdate> ended_schema_lags;
   // Workers: the most committed entries that a member lacks, among the primaries here.
   uint64_t max_follower_lag = 0;
   // Workers: a replica has a higher epoch than its shard has in the map.

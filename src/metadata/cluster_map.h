@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -96,12 +97,33 @@ struct ShardPlacement {
   std::vector<NodeId> leaving_replicas{};
 };
 
+// The schema changes that one worker's replicas can lack. An abandonment does not rely on these
+// replicas (docs/internals/replication.md).
+struct SchemaLag {
+  // A list of this size can be incomplete.
+  static constexpr size_t kMaxObjectCount = 100;
+
+  bool operator==(const SchemaLag&) const = default;
+  [[nodiscard]] bool contains_shard(ShardId shard_id) const {
+    return log_indexes.contains(shard_id) || outdated_shard_ids.contains(shard_id);
+  }
+
+  // By shard, the entry up to which its replica must catch up.
+  std::map<ShardId, LogIndex> log_indexes{};
+  // The ShardPlacement::outdated_replicas that an abandonment has cleared.
+  std::set<ShardId> outdated_shard_ids{};
+  // The changed objects, for messages.
+  std::set<std::string> object_names{};
+};
+
 // An immutable version of the cluster's metadata.
 struct ClusterMap {
   uint64_t version = 0;
   // Indexed by ShardId. The size is fixed when the cluster is created.
   std::vector<ShardPlacement> shards;
   std::map<NodeId, NodeInfo> nodes;
+  // Has only the workers that can lack a schema change.
+  std::map<NodeId, SchemaLag> schema_lags;
   // The highest NodeInfo::abandonment_version that this process has received.
   uint64_t abandonment_version = 0;
   // The same for NodeInfo::lost_id_block.

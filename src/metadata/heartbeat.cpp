@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "metadata/map_history.h"
+#include "metadata/schema_lag_codec.h"
 
 namespace tessera {
 
@@ -26,7 +27,8 @@ bool is_idle_heartbeat(const proto::NodeHeartbeatRequest& heartbeat) {
          !heartbeat.has_newest_map() && !heartbeat.has_unmapped_epoch() &&
          heartbeat.lagging_followers().empty() && heartbeat.lagging_shards().empty() &&
          heartbeat.unserved_shards().empty() && heartbeat.shard_progress().empty() &&
-         heartbeat.peer_health().suspicions().empty();
+         heartbeat.peer_health().suspicions().empty() && heartbeat.new_schema_lags().empty() &&
+         heartbeat.ended_schema_lags().empty();
 }
 
 void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
@@ -40,6 +42,8 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
   for (const proto::ClusterNodeRecord& node : delta.nodes()) {
     map.abandonment_version = std::max(map.abandonment_version, node.abandonment().map_version());
     map.lost_id_block = std::max(map.lost_id_block, node.abandonment().max_id_block());
+    map.schema_lags.erase(node.id());
+    if (node.has_schema_lag()) map.schema_lags[node.id()] = decode_schema_lag(node.schema_lag());
     if (node.is_removed()) {
       map.nodes.erase(node.id());
       continue;

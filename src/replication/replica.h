@@ -41,8 +41,8 @@ class Replica {
   // True only if has_lease is true for every replica of this event loop that is between
   // start_primary and stop_primary. It usually takes constant time, and requests no renewal.
   virtual bool has_shared_lease(Timestamp /*timestamp*/) { return false; }
-  // Returns a timestamp above which every primary starts that replaces this one without its consent,
-  // or 0 unless it is serving. Unlike a lease, this needs no clock.
+  // Returns a timestamp above which every primary starts that replaces this one without its
+  // consent, or 0 unless it is serving. Unlike a lease, this needs no clock.
   [[nodiscard]] virtual Timestamp get_ceiling() const = 0;
   // True if a quorum has answered requests that were sent at most kMajorityLossTimeout ago. Unlike
   // the condition for stop_primary, this discounts no stall.
@@ -60,6 +60,10 @@ class Replica {
   [[nodiscard]] virtual LogIndex get_applied_index() const = 0;
   // On a primary, the last entry that all replicas have synced, dead ones and learners included.
   [[nodiscard]] virtual LogIndex get_replicated_index() const = 0;
+  // On a primary, the last entry that worker `node_id` is known to have synced.
+  [[nodiscard]] virtual LogIndex get_synced_index(NodeId node_id) const = 0;
+  // Sends the worker's next heartbeat now.
+  virtual void request_report() = 0;
   // On a primary, the epoch of the log's last entry before its own, and otherwise 0. No primary has
   // served in an epoch between the two.
   [[nodiscard]] virtual Epoch get_predecessor_epoch() const { return 0; }

@@ -60,6 +60,9 @@ class DistributedTransaction : public StatementDriver {
   // Numbers the transaction's changes of tables and publications, from an offset derived from its
   // id. Each later write has that number, by which change feeds find the definitions of its time.
   virtual uint32_t count_definition_change() = 0;
+  // Makes the transaction a schema change, which no abandonment can lose: see ReplicaBarrier.
+  // `object_name` is for messages.
+  virtual void record_schema_change(std::string object_name) = 0;
 
   // Whether the current statement may make speculative increments, which requires READ COMMITTED.
   virtual void allow_speculation(bool is_allowed) = 0;

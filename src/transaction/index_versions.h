@@ -8,8 +8,8 @@ namespace tessera {
 // but its entries no longer show whether a range has changed. No table has this version.
 inline constexpr uint64_t kDroppingIndexVersion = 1 | kAcceptsPreviousVersion;
 
-// The version of a relation that a rewrite has replaced, and whose rows are kept until all replicas
-// have that commit. No plan of a client has it.
+// The version of a relation that a rewrite of release 0.8 or earlier has replaced: see
+// retired_relations.h. No plan of a client has it.
 inline constexpr uint64_t kRetiredRelationVersion = kAcceptsPreviousVersion - 1;
 
 }  // namespace tessera

@@ -20,6 +20,7 @@ ParticipantService::ParticipantService(RpcNode& rpc_node, ClusterView& cluster_v
                                        ProgramRunner& program_runner, Duration decision_retention)
     : rpc_node_(rpc_node),
       shards_(rpc_node.get_loop(), store, clock, cluster_view.get_quorum()),
+      replica_barrier_(cluster_view, shards_),
       executions_(rpc_node, shards_, program_runner),
       receipts_(rpc_node, cluster_view, shards_),
       recovery_(rpc_node, cluster_view, shards_),
@@ -82,6 +83,7 @@ void ParticipantService::fill_report(LoopReport& report, bool has_map) {
                              ? environment.store.get_garbage_collection_horizon()
                              : environment.change_retention.get_horizon_limit(environment.store);
   report.has_running_statement = executions_.has_running_request();
+  if (has_map) replica_barrier_.fill_report(report);
 }
 
 std::shared_ptr<ShardParticipant> ParticipantService::get_primary(ShardId shard_id) {
@@ -164,22 +166,33 @@ Task<proto::PrepareResponse> ParticipantService::prepare_shards(proto::PrepareRe
   proto::PrepareResponse response;
   TimeSlice time_slice(rpc_node_.get_loop(),
                        choose_slice_mode(request.transaction_id(), request.shard_ids()));
+  std::vector<std::shared_ptr<ShardParticipant>> barrier_primaries;
   TaskGroup votes(rpc_node_.get_loop());
   for (const ShardId shard_id : request.shard_ids()) {
     co_await time_slice.yield_if_expired();
-    votes.start_task(prepare_shard(request, shard_id, response));
+    votes.start_task(prepare_shard(request, shard_id, response, barrier_primaries));
   }
   if (!request.receipt_shard_ids().empty())
     rpc_node_.get_loop().spawn_task(receipts_.send_receipt(request));
   co_await votes.wait_for_tasks();
+  if (!barrier_primaries.empty()) {
+    std::vector<std::string> names(request.changed_objects().begin(),
+                                   request.changed_objects().end());
+    co_await replica_barrier_.wait_for_votes(std::move(barrier_primaries), std::move(names));
+  }
   co_return response;
 }
 
-Task<> ParticipantService::prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,
-                                         proto::PrepareResponse& response) {
+Task<> ParticipantService::prepare_shard(
+    const proto::PrepareRequest& request, ShardId shard_id, proto::PrepareResponse& response,
+    std::vector<std::shared_ptr<ShardParticipant>>& barrier_primaries) {
   const TransactionId id = request.transaction_id();
   if (shards_.is_migrating(shard_id, id)) co_return response.add_migrating_shard_ids(shard_id);
   const auto primary = get_primary(shard_id);
+  if (!request.changed_objects().empty()) {
+    if (const auto transaction = primary->get_locks().find_transaction(id))
+      transaction->changed_objects = {request.changed_objects(0)};
+  }
   proto::CommitVote vote;
   if (shard_id == get_home_shard(id)) {
     *vote.mutable_participant_shard_ids() = request.participant_shard_ids();
@@ -190,6 +203,7 @@ Task<> ParticipantService::prepare_shard(const proto::PrepareRequest& request, S
                     : primary->vote_for_transaction(id, vote, request.predecessor_ids(),
                                                     request.lock_tokens()));
   response.set_max_prepare_timestamp(std::max(response.max_prepare_timestamp(), timestamp));
+  if (timestamp != 0 && !request.changed_objects().empty()) barrier_primaries.push_back(primary);
 }
 
 Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequest request) {
@@ -198,6 +212,9 @@ Task<proto::CommitResponse> ParticipantService::commit_on_home(proto::CommitRequ
   if (shards_.is_migrating(get_home_shard(id), id)) throw make_draining_error(get_home_shard(id));
   const auto primary = get_primary(get_home_shard(id));
   proto::CommitResponse response;
+  if (const auto transaction = primary->get_locks().find_transaction(id))
+    transaction->changed_objects.assign(request.changed_objects().begin(),
+                                        request.changed_objects().end());
   response.set_commit_timestamp(
       co_await primary->commit_transaction(id, request.must_log_commit(), request.lock_tokens()));
   co_return response;

@@ -4,6 +4,7 @@
 #include "transaction/id_block.pb.h"
 #include "transaction/participant/commit/decision_expiry.h"
 #include "transaction/participant/commit/recovery.h"
+#include "transaction/participant/commit/replica_barrier.h"
 #include "transaction/participant/early_release/receipts.h"
 #include "worker/execution_service.h"
 
@@ -37,8 +38,10 @@ class ParticipantService {
   ShardTransactionPointer find_transaction(TransactionId id, ShardId shard_id);
   TimeSlice::Mode choose_slice_mode(TransactionId id, absl::Span<const ShardId> shard_ids);
   Task<proto::PrepareResponse> prepare_shards(proto::PrepareRequest request);
+  // Appends the primary to `barrier_primaries` if it has logged a schema change.
   Task<> prepare_shard(const proto::PrepareRequest& request, ShardId shard_id,
-                       proto::PrepareResponse& response);
+                       proto::PrepareResponse& response,
+                       std::vector<std::shared_ptr<ShardParticipant>>& barrier_primaries);
   Task<proto::CommitResponse> commit_on_home(proto::CommitRequest request);
   Task<> finish_shards(proto::FinishRequest request, RpcCaller caller);
   // Returns true if handle_disconnect would affect an execution or a transaction.
@@ -48,6 +51,7 @@ class ParticipantService {
 
   RpcNode& rpc_node_;
   ShardSet shards_;
+  ReplicaBarrier replica_barrier_;
   ExecutionService executions_;
   ReceiptExchange receipts_;
   TransactionRecovery recovery_;

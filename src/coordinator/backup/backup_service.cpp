@@ -7,7 +7,7 @@
 #include "coordinator/backup/restore_steps.h"
 #include "coordinator/backup/standby_state.h"
 #include "coordinator/backup/table_copy.h"
-#include "coordinator/commands/ddl/table_repair.h"
+#include "coordinator/commands/ddl/lost_tables.h"
 #include "coordinator/logical/slot_commands.h"
 #include "metadata/wall_clocks.h"
 #include "transaction/peer_groups.h"
@@ -67,7 +67,7 @@ Task<> create_backup_slot(SessionContext& session, std::string name, BackupRespo
                        .owner_id = session.process_id,
                        .abandonment_version = loop.cluster_view.get_map().abandonment_version,
                        .max_lag = session.settings.get_values().max_slot_lag};
-  co_await require_repaired_tables(session);
+  co_await reject_lost_tables(session);
   // A slot without a position retains everything, and ends with its owner.
   if (slot.name.starts_with(kArchiveSlotPrefix))
     slot.confirmed_lsn = convert_position_to_lsn(co_await fetch_current_timestamp(session));

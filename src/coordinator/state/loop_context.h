@@ -72,17 +72,15 @@ struct CatalogState {
   absl::flat_hash_map<CatalogKey, std::shared_ptr<RunningCatalogRead>> running_reads;
 };
 
-// The work that an abandonment makes necessary, and that prepares for one.
+// The work that an abandonment or an upgrade makes necessary.
 struct RecoveryState {
-  // The calls of start_index_verification and start_retired_relation_removal whose work has not
-  // ended.
+  // The calls of start_index_verification whose work has not ended.
   uint64_t verification_request_count = 0;
-  uint64_t removal_request_count = 0;
-  // The last result of list_lost_source_ids, and the ClusterMap::abandonment_version before it.
-  std::set<RelationId> lost_source_ids;
-  uint64_t listed_abandonment_version = 0;
-  // The last one for which require_repaired_tables has succeeded.
-  uint64_t repaired_abandonment_version = 0;
+  bool is_removing_retired_relations = false;
+  // By OID, until when a table is known to agree with its shards after
+  // `checked_abandonment_version`.
+  absl::flat_hash_map<uint32_t, TimePoint> table_check_expiry_times;
+  uint64_t checked_abandonment_version = 0;
 };
 
 // The parsed bodies of stored routines, with the plans of their statements.

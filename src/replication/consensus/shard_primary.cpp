@@ -488,6 +488,13 @@ void ShardPrimary::handle_tick(TimePoint now) {
   advance_move();
 }
 
+LogIndex ShardPrimary::get_synced_index(NodeId node_id) const {
+  if (node_id == context_.view.get_local_node_id())
+    return log_.get_last_index() - replica_.get_unsynced_entry_count();
+  const auto* follower = std::ranges::find(followers_, node_id, &Follower::node_id);
+  return follower == followers_.end() ? 0 : follower->match_index;
+}
+
 uint64_t ShardPrimary::find_max_follower_lag() const {
   const LogIndex commit_index = replica_.get_commit_index();
   LogIndex min_index = commit_index;

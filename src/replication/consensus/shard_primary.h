@@ -78,6 +78,8 @@ class ShardPrimary final : public SharedLease::Member {
   [[nodiscard]] std::optional<ShardProgress> create_progress_report() const;
   // Returns true if it has added any to `report`.
   bool report_lagging_followers(LoopReport& report) const;
+  // See Replica::get_synced_index.
+  [[nodiscard]] LogIndex get_synced_index(NodeId node_id) const;
   // Returns the most committed entries that a member lacks.
   [[nodiscard]] uint64_t find_max_follower_lag() const;
 

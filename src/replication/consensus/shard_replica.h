@@ -117,6 +117,10 @@ class ShardReplica final : public Replica {
   ShardLog& get_log() { return log_; }
   [[nodiscard]] LogIndex get_applied_index() const override { return log_.get_applied_index(); }
   [[nodiscard]] LogIndex get_replicated_index() const override { return replicated_index_; }
+  [[nodiscard]] LogIndex get_synced_index(NodeId node_id) const override {
+    return primary_ == nullptr ? 0 : primary_->get_synced_index(node_id);
+  }
+  void request_report() override { context_.request_report(); }
   [[nodiscard]] Epoch get_predecessor_epoch() const override;
   CatchUpTracker& get_catch_up_tracker() { return catch_up_tracker_; }
   ShardStateMachine& get_state_machine() { return *state_machine_; }

@@ -159,7 +159,18 @@ std::optional<ShardTakeover::Result> ShardTakeover::count_votes(
            (contains_node(placement.outdated_replicas, node_id) && !vote.is_current());
   };
   std::vector<NodeId>& members = result.membership.members;
-  if (result.membership.has_quorum(is_incomplete)) {
+  // A worker can have lost its directory after the abandonment that has relied on it.
+  const auto has_schema_lag = [&](NodeId node_id) {
+    const auto& lags = context_.view.get_map().schema_lags;
+    return lags.contains(node_id) && lags.at(node_id).contains_shard(replica_.get_shard_id());
+  };
+  const bool lacks_schema_change = result.lost_id_block != 0 &&
+                                   std::ranges::any_of(members, has_schema_lag) &&
+                                   std::ranges::all_of(members, [&](NodeId node_id) {
+                                     return has_schema_lag(node_id) || is_incomplete(node_id) ||
+                                            find_vote(node_id)->is_incomplete();
+                                   });
+  if (lacks_schema_change || result.membership.has_quorum(is_incomplete)) {
     if (!std::exchange(has_logged_data_loss_, true)) {
       spdlog::error(
           "shard {} is unavailable because {} of its {} replicas have lost their data: restore "

@@ -121,7 +121,7 @@ void send_disconnect(const TransactionRecord& transaction) {
 bool can_commit_in_parallel(const TransactionRecord& transaction) {
   return transaction.allows_parallel_commit && transaction.participants.size() > 1 &&
          transaction.participants.size() <= kMaxParallelShardCount &&
-         !transaction.has_changed_relation;
+         !transaction.has_changed_relation && transaction.changed_objects.empty();
 }
 
 // Aborts the transaction and throws if `round` does not end.
@@ -161,9 +161,12 @@ Task<> commit_in_parallel(DriverSession& session, RoundNumber round) {
 Task<> commit_sequentially(DriverSession& session, RoundNumber round) {
   const TransactionRecord& transaction = session.transaction;
   const ShardId home_shard = get_home_shard(transaction.id);
+  const std::vector<std::string>& objects = transaction.changed_objects;
   Timestamp max_prepare_timestamp = 0;
   if (transaction.participants.size() > 1) {
     auto requests = group_participants<proto::PrepareRequest>(transaction, /*includes_home=*/false);
+    for (auto& [peer, request] : requests.get_groups())
+      request.mutable_changed_objects()->Assign(objects.begin(), objects.end());
     max_prepare_timestamp = (co_await collect_votes(session, std::move(requests))).max_timestamp;
   }
 
@@ -173,6 +176,7 @@ Task<> commit_sequentially(DriverSession& session, RoundNumber round) {
       std::max(co_await wait_for_min_timestamp(session, round), max_prepare_timestamp));
   session.prefetch_stability();
   session.add_lock_tokens(request);
+  request.mutable_changed_objects()->Assign(objects.begin(), objects.end());
   request.set_must_log_commit(max_prepare_timestamp != 0 || transaction.is_id_disclosed);
   const auto call_home_shard = [&] {
     return transaction.participants.at(home_shard)

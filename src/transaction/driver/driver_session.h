@@ -71,6 +71,8 @@ struct TransactionRecord {
   // A client knows the id, so the outcome must be recorded even if nothing was written.
   bool is_id_disclosed = false;
   bool has_changed_relation = false;
+  // The first arguments of record_schema_change.
+  std::vector<std::string> changed_objects;
   // The last result of count_definition_change.
   uint32_t definition_count = 0;
   // It has sent a program that can lock or write rows.

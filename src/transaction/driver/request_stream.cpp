@@ -167,7 +167,8 @@ bool RequestStream::can_commit_on_shard(ShardId shard_id) const {
   const TransactionRecord& transaction = session_.transaction;
   return request_.takes_locks && request_.is_whole_statement && shard_count_ == 1 &&
          session_.statement.options.is_last_statement && !transaction.is_serializable &&
-         !session_.has_session_locks() && shard_id == get_home_shard(transaction.id) &&
+         !session_.has_session_locks() && transaction.changed_objects.empty() &&
+         shard_id == get_home_shard(transaction.id) &&
          transaction.participants.size() == transaction.participants.count(shard_id);
 }
 

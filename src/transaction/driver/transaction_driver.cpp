@@ -253,6 +253,12 @@ class DriverTransaction final : public DistributedTransaction {
     session_.is_rolling_back = false;
   }
 
+  void record_schema_change(std::string object_name) override {
+    std::vector<std::string>& names = session_.transaction.changed_objects;
+    if (names.size() < SchemaLag::kMaxObjectCount && std::ranges::count(names, object_name) == 0)
+      names.push_back(std::move(object_name));
+  }
+
   uint32_t count_definition_change() override {
     TransactionRecord& transaction = session_.transaction;
     if (transaction.definition_count == 0)

@@ -18,7 +18,7 @@ class ShardSet::StateMachine final : public ShardStateMachine {
   }
 
   void apply_entry(LogIndex index, Epoch /*epoch*/, std::string_view payload) override {
-    state_.apply_entry(payload);
+    state_.apply_entry(index, payload);
     update_max_id_block();
     if (primary_) primary_->report_applied(index);
   }

@@ -104,6 +104,9 @@ struct ShardTransaction : std::enable_shared_from_this<ShardTransaction> {
   // Null until rows have left `locks` for the disk.
   std::unique_ptr<TransactionSpill> spill;
   SpillGate spill_gate;
+  // Not empty for a schema change that has started to commit: see ReplicaBarrier. Only the home
+  // shard has more than the first one.
+  std::vector<std::string> changed_objects;
   // Notified when the phase becomes kPreparing or kEnded and, with `undo_log`, when a locking
   // request ends.
   WaitQueue progress;

@@ -4,44 +4,48 @@ import pytest
 
 from harness.backups import run_follower
 from harness.concurrency import wait_until
-from harness.placements import read_placements
 from harness.promises import check_equal
 from integration.backups.archive_support import SMALL_CLUSTER, get_archive_status, wait_for_archive
-from integration.recovery.test_abandoned_schema_changes import run_until_success
-from integration.recovery.test_operator_runbooks import abandon_workers, try_abandonment
+from integration.recovery.abandonment_support import (
+    LOST_TABLE_ERROR,
+    choose_roles,
+    force_abandonments,
+    lose_workers,
+    read_rows,
+    run_until_success,
+)
+from integration.recovery.test_operator_runbooks import abandon_workers
 
 ROW_COUNT = 100
 
 
 @pytest.mark.slow
-def test_archive_waits_for_repair_of_lost_rewrite(start_cluster, tmp_path):
-    """BAK-1: until the repair, some shards lack the relations that the catalog names."""
+def test_lost_table_is_restored_from_the_archive(start_cluster, tmp_path):
+    """BAK-1, REP-13: the archive stops at a lost table, and continues once that is restored."""
     source = start_cluster(workers=4, threads=1, coordinators=1)
     session = source.open_session()
-    # The repair repeats the rewrite with its original now(), so `delay` slows only the repair.
     session.run_query(f"""
-        CREATE FUNCTION delay(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
-            PERFORM pg_sleep(0.1) WHERE clock_timestamp() > now() + interval '15 s';
-            RETURN $1; END $$;
         CREATE TABLE orders (id int PRIMARY KEY, cents int);
         SELECT create_distributed_table('orders', 'id');
         INSERT INTO orders SELECT generate_series(1, {ROW_COUNT}), 1""")
     source.run_tool("archive", "start", tmp_path)
-    assert source.wait_for_catch_up()
-    replica_names = read_placements(session.connection)[0][1]
-    [survivor_name] = set(source.list_nodes("worker")) - set(replica_names)
-    source.kill_nodes(survivor_name)
-    run_until_success(session, "ALTER TABLE orders ALTER cents TYPE numeric USING delay(cents)")
-    source.kill_nodes(*replica_names[1:])
-    source.start_node(survivor_name)
-    assert all(try_abandonment(source, name, 90) for name in replica_names[1:])
+    roles = choose_roles(source, session, catalog_loses_commits=False)
+    source.kill_nodes(roles.survivor)
+    run_until_success(session, "ALTER TABLE orders ALTER cents TYPE numeric USING cents / 2.0")
+    wait_for_archive(source)
+    lose_workers(source, roles)
+    force_abandonments(source, roles, "public.orders")
+    check_equal(read_rows(session, "TABLE orders"), LOST_TABLE_ERROR)
+
+    source.run_tool("restore", tmp_path, "--table", "orders", "--as", "restored_orders")
+    run_until_success(session, "DROP TABLE orders; ALTER TABLE restored_orders RENAME TO orders")
     query = "SELECT gap_end_time IS NOT NULL FROM tessera_archive"
     wait_until(lambda: source.run_script(query, check=False) == "t", 120)
     wait_for_archive(source)
 
     target = start_cluster(**SMALL_CLUSTER)
     target.run_tool("restore", tmp_path, "--to-time", get_archive_status(source)["gap_end_time"])
-    check_equal(target.run_script("SELECT count(*) FROM orders"), str(ROW_COUNT))
+    check_equal(target.run_script("SELECT count(*) FROM orders WHERE cents = 0.5"), str(ROW_COUNT))
 
 
 @pytest.mark.slow

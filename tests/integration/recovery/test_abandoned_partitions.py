@@ -2,9 +2,16 @@
 
 import pytest
 
-from harness.placements import read_placements
 from harness.promises import check_equal
-from integration.recovery.test_abandoned_schema_changes import run_until_success
+from integration.recovery.abandonment_support import (
+    check_and_drop_tables,
+    choose_roles,
+    force_abandonments,
+    lose_workers,
+    read_rows,
+    read_tables,
+    run_until_success,
+)
 
 ROW_COUNT = 100
 ROWS = f"SELECT id, id % 2, id FROM generate_series(1, {ROW_COUNT}) id"
@@ -15,6 +22,7 @@ CHANGES = {
                 "CREATE TABLE detached_2 PARTITION OF detached DEFAULT",
     "reattached": "ALTER TABLE reattached DETACH PARTITION reattached_1;"
                   "ALTER TABLE reattached ATTACH PARTITION reattached_1 DEFAULT",
+    "orphaned": "ALTER TABLE orphaned DETACH PARTITION orphaned_1; DROP TABLE orphaned",
     "retyped": "ALTER TABLE retyped ALTER code TYPE numeric",
     "moved": "SELECT undistribute_table('moved'); SELECT create_distributed_table('moved', 'code')",
 }
@@ -39,56 +47,25 @@ def create_tables(session):
         session.run_query(f"CREATE MATERIALIZED VIEW {name} (id, month, code) AS {ROWS}")
 
 
-def list_surviving_ids(session, name):
-    """Returns the ids in the tables whose names start with `name`, and in the first two alone."""
-    tables = [name, f"{name}_1"]
-    for table in tables:
-        # This waits for the repair.
-        run_until_success(session, f"ALTER TABLE {table} ALTER code SET DEFAULT 0")
-    query = f"SELECT relname FROM pg_class WHERE relname LIKE '{name}%unconverted%'"
-    saved_tables = [table for table, in run_until_success(session, query)]
-
-    def list_ids(names):
-        selects = " UNION ".join(f"SELECT id::int FROM {table}" for table in names)
-        return [row_id for row_id, in run_until_success(session, selects + " ORDER BY 1")]
-
-    return list_ids(tables + saved_tables), list_ids(tables)
-
-
 @pytest.mark.parametrize("catalog_loses_changes", [False, True])
-def test_abandonment_keeps_rows_of_partitions(start_cluster, catalog_loses_changes):
-    """REP-13: each older row is in its table or in NAME_unconverted."""
+def test_partitions_keep_their_rows_or_refuse(start_cluster, catalog_loses_changes):
+    """REP-13: no partition, detached table or materialized view serves only some of its rows."""
     cluster = start_cluster(workers=4, shards=8, threads=1)
     session = cluster.open_session()
     create_tables(session)
-    assert cluster.wait_for_catch_up()
-    replicas = read_placements(session.connection)[0][1]
-    (other_worker,) = set(cluster.list_nodes("worker")) - set(replicas)
-    survivor = replicas[0] if catalog_loses_changes else other_worker
-    lost_workers = replicas[1:]
-    cluster.kill_nodes(survivor)
+    names = [name + suffix for name in CHANGES for suffix in ("", "_0", "_1")]
+    earlier_rows = read_tables(session, names)
+    view_rows = read_tables(session, VIEWS)
+    roles = choose_roles(cluster, session, catalog_loses_changes)
+    cluster.kill_nodes(roles.survivor)
     for statements in [*CHANGES.values(), *(f"REFRESH MATERIALIZED VIEW {name}" for name in VIEWS)]:
         run_until_success(session, statements)
-    cluster.kill_nodes(*lost_workers)
-    cluster.start_node(survivor)
-    for name in lost_workers:
-        cluster.run_admin("abandon", name, "--accept-data-loss")
-    for name in lost_workers:
-        cluster.wipe_node(name)
-        cluster.start_node(name)
-    assert cluster.wait_for_catch_up(120)
+    later_rows = read_tables(session, names)
+    lose_workers(cluster, roles)
+    force_abandonments(cluster, roles, "public.attached")
 
     session = cluster.open_session()
-    expected_ids = list(range(1, ROW_COUNT + 1))
-    for name in CHANGES:
-        surviving_ids, visible_ids = list_surviving_ids(session, name)
-        check_equal((name, surviving_ids), (name, expected_ids))
-        if name in ("retyped", "moved"):
-            check_equal((name, visible_ids), (name, expected_ids))
-        run_until_success(session, f"SELECT tessera_check_indexes('{name}')")
-    for name in VIEWS:
-        run_until_success(session, f"CREATE INDEX ON {name} (id)")
-        query = f"SELECT ispopulated FROM pg_matviews WHERE matviewname = '{name}'"
-        if run_until_success(session, query) == [(False,)]:
-            run_until_success(session, f"REFRESH MATERIALIZED VIEW {name}")
-        check_equal(run_until_success(session, f"SELECT count(*) FROM {name}"), [(ROW_COUNT,)])
+    check_and_drop_tables(session, earlier_rows, later_rows)
+    check_and_drop_tables(session, view_rows, view_rows, "MATERIALIZED VIEW")
+    run_until_success(session, "CREATE TABLE attached AS SELECT 1")
+    check_equal(read_rows(session, "TABLE attached"), [(1,)])

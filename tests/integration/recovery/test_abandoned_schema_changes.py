@@ -4,63 +4,63 @@ import psycopg
 import pytest
 
 from harness.concurrency import poll_until
-from harness.placements import read_placements
 from harness.promises import check_equal, check_promise
+from integration.recovery.abandonment_support import (
+    LOST_TABLE_ERROR,
+    check_and_drop_tables,
+    choose_roles,
+    force_abandonments,
+    lose_workers,
+    read_rows,
+    read_tables,
+    replace_lost_workers,
+    run_until_success,
+)
 
 ROW_COUNT = 100
-# By table: the lost statements, and whether the table keeps all rows on every shard.
+# By table: the lost statements.
 CHANGES = {
-    "indexed": ("CREATE INDEX ON indexed (buyer_id)", True),
-    "unindexed": ("DROP INDEX unindexed_note_idx", True),
-    "widened": ("ALTER TABLE widened ADD x text; UPDATE widened SET x = 'lost'", True),
+    "indexed": "CREATE INDEX ON indexed (buyer_id)",
+    "unindexed": "DROP INDEX unindexed_note_idx",
+    "widened": "ALTER TABLE widened ADD x text; UPDATE widened SET x = 'lost'",
     "duplicated": (
-        "UPDATE duplicated SET buyer_id = id; CREATE UNIQUE INDEX ON duplicated (buyer_id)",
-        True,
+        "UPDATE duplicated SET buyer_id = id; CREATE UNIQUE INDEX ON duplicated (buyer_id)"
     ),
-    "retyped": ("ALTER TABLE retyped ALTER buyer_id TYPE numeric USING buyer_id * 10", True),
+    "retyped": "ALTER TABLE retyped ALTER buyer_id TYPE numeric USING buyer_id * 10",
     "migrated": (
         "ALTER TABLE migrated ALTER buyer_id TYPE text; ALTER TABLE migrated ADD x int DEFAULT 3;"
-        "ALTER TABLE migrated ALTER buyer_id TYPE bigint USING buyer_id::int + x",
-        True,
+        "ALTER TABLE migrated ALTER buyer_id TYPE bigint USING buyer_id::int + x"
     ),
-    "redistributed": ("SELECT undistribute_table('redistributed')", True),
+    "redistributed": "SELECT undistribute_table('redistributed')",
     "rekeyed": (
         "SELECT undistribute_table('rekeyed'); UPDATE rekeyed SET buyer_id = id;"
-        "SELECT create_distributed_table('rekeyed', 'buyer_id')",
-        True,
+        "SELECT create_distributed_table('rekeyed', 'buyer_id')"
     ),
-    "shifted": ("ALTER TABLE shifted ALTER id TYPE bigint USING id + 1000", True),
+    "shifted": "ALTER TABLE shifted ALTER id TYPE bigint USING id + 1000",
     "backfilled": (
         "ALTER TABLE backfilled ALTER buyer_id TYPE bigint; ALTER TABLE backfilled ADD x int;"
-        "UPDATE backfilled SET x = 1; ALTER TABLE backfilled ALTER x SET NOT NULL",
-        True,
+        "UPDATE backfilled SET x = 1; ALTER TABLE backfilled ALTER x SET NOT NULL"
     ),
     "constrained": (
         "UPDATE constrained SET buyer_id = 8; ALTER TABLE constrained ADD x int;"
         "UPDATE constrained SET x = 1;"
         "ALTER TABLE constrained ALTER x SET NOT NULL, ADD CHECK (buyer_id = 8);"
-        "ALTER TABLE constrained ALTER buyer_id TYPE bigint",
-        True,
+        "ALTER TABLE constrained ALTER buyer_id TYPE bigint"
     ),
-    "randomized": ("ALTER TABLE randomized ALTER id TYPE uuid USING gen_random_uuid()", True),
+    "randomized": "ALTER TABLE randomized ALTER id TYPE uuid USING gen_random_uuid()",
     "enlarged": (
-        "ALTER TABLE enlarged ALTER buyer_id TYPE bigint; UPDATE enlarged SET buyer_id = 5e9",
-        True,
+        "ALTER TABLE enlarged ALTER buyer_id TYPE bigint; UPDATE enlarged SET buyer_id = 5e9"
     ),
     "referenced": (
         "CREATE TABLE children (parent_id int REFERENCES referenced);"
-        "ALTER TABLE referenced ADD number serial",
-        True,
+        "ALTER TABLE referenced ADD number serial"
     ),
     "granted": (
         "CREATE ROLE auditor; GRANT SELECT ON granted TO auditor;"
-        "ALTER TABLE granted ALTER buyer_id TYPE bigint",
-        True,
+        "ALTER TABLE granted ALTER buyer_id TYPE bigint"
     ),
-    "truncated": ("TRUNCATE truncated", False),
+    "truncated": "TRUNCATE truncated",
 }
-
-
 # Some of these are on a shard that loses commits.
 SINGLE_TABLES = [f"single_{index}" for index in range(10)]
 SEQUENCES = [f"numbers_{index}" for index in range(16)]
@@ -120,6 +120,7 @@ LATER_STATEMENTS = [
     "UPDATE accounts SET email = email + 1000, city = city + 1000",
     f"INSERT INTO tickets SELECT id, -id FROM generate_series(1, {ROW_COUNT}) id",
 ]
+OTHER_TABLES = ["painted", "classified", "converted", "labeled", "priced", "swapped"]
 
 
 def create_tables(session):
@@ -134,19 +135,6 @@ def create_tables(session):
         )
 
 
-def run_until_success(session, text):
-    """Repeats `text` after 40001, and returns its result."""
-    results = []
-
-    def try_statement():
-        results.append(session.try_query(text))
-        return results[-1] != "ERROR 40001"
-
-    poll_until(try_statement, 60)
-    check_promise(not str(results[-1]).startswith("ERROR"), f"{text} gives {results[-1]}")
-    return results[-1]
-
-
 def try_create_slot(cluster, name):
     try:
         with cluster.open_connection(replication="database") as connection:
@@ -158,73 +146,25 @@ def try_create_slot(cluster, name):
 
 
 def lose_changes(cluster, catalog_loses_changes):
-    """Some shards lose CHANGES and the creation of a slot."""
+    """Some shards lose CHANGES and the creation of a slot. Returns the rows before and after."""
     session = cluster.open_session()
     create_tables(session)
-    assert cluster.wait_for_catch_up()
-    replicas = read_placements(session.connection)[0][1]
-    (other_worker,) = set(cluster.list_nodes("worker")) - set(replicas)
-    survivor = replicas[0] if catalog_loses_changes else other_worker
-    lost_workers = replicas[1:]
-
-    cluster.kill_nodes(survivor)
-    run_until_success(session, "SELECT count(*) FROM indexed")
-    for statements, _ in CHANGES.values():
-        run_until_success(session, statements)
-    for statement in LATER_STATEMENTS:
+    names = [*CHANGES, *SINGLE_TABLES, *OTHER_TABLES]
+    earlier_rows = read_tables(session, names)
+    roles = choose_roles(cluster, session, catalog_loses_changes)
+    cluster.kill_nodes(roles.survivor)
+    for statement in [*CHANGES.values(), *LATER_STATEMENTS]:
         run_until_success(session, statement)
     assert poll_until(lambda: try_create_slot(cluster, "old_feed"), 60)
-    cluster.kill_nodes(*lost_workers)
-    cluster.start_node(survivor)
-    for name in lost_workers:
-        cluster.run_admin("abandon", name, "--accept-data-loss")
-    # These commits follow the abandonment, and can precede the repairs.
-    for name in SINGLE_TABLES:
-        run_until_success(session, f"INSERT INTO {name} VALUES (0, 0) ON CONFLICT DO NOTHING")
-    for name in lost_workers:
-        cluster.wipe_node(name)
-        cluster.start_node(name)
-    assert cluster.wait_for_catch_up(120)
+    later_rows = read_tables(session, names)
+    lose_workers(cluster, roles)
+    force_abandonments(cluster, roles, "public.retyped")
+    replace_lost_workers(cluster, roles)
+    return earlier_rows, later_rows
 
 
 def check_rows(session, query, expected_rows):
     check_equal(run_until_success(session, query), expected_rows)
-
-
-def check_rewritten_tables(session):
-    for name in SINGLE_TABLES:
-        check_rows(session, f"SELECT count(*) FROM {name}", [(ROW_COUNT + 1,)])
-    for key in range(1, ROW_COUNT + 1, 7):
-        check_rows(session, f"SELECT count(*) FROM shifted WHERE id = {key + 1000}", [(1,)])
-        check_rows(session, f"SELECT count(*) FROM rekeyed WHERE id = {key}", [(1,)])
-    check_rows(session, "SELECT count(*) FROM classified WHERE size = 'small'", [(ROW_COUNT,)])
-    run_until_success(session, "INSERT INTO priced VALUES (0, 100)")
-    check_rows(session, "SELECT count(*) FROM priced", [(ROW_COUNT + 1,)])
-    query = "SELECT count(*), count(DISTINCT id), min(size), max(size) FROM converted"
-    check_rows(session, query, [(ROW_COUNT, ROW_COUNT, 2, 2)])
-
-
-def check_column_values(session, catalog_loses_changes):
-    """No value exceeds its column's type, or belongs to another column."""
-    for table, column, type_name in (
-        ("enlarged", "buyer_id", "bigint"),
-        ("labeled", "code", "character varying" + ("" if catalog_loses_changes else "(9)")),
-        ("labeled", "price", "numeric"),
-    ):
-        run_until_success(session, f"SELECT count(*) FROM {table}")
-        query = (
-            "SELECT format_type(atttypid, atttypmod) FROM pg_attribute"
-            f" WHERE attrelid = '{table}'::regclass AND attname = '{column}'"
-        )
-        check_rows(session, query, [(type_name,)])
-    # Its unique index has duplicates, and cannot be built.
-    run_until_success(session, "ALTER TABLE swapped ADD discount int")
-    check_rows(session, "SELECT count(*), count(discount) FROM swapped", [(ROW_COUNT, 0)])
-
-
-def check_enum_labels(session):
-    run_until_success(session, "ALTER TYPE color ADD VALUE 'blue'")
-    check_rows(session, "SELECT DISTINCT color FROM painted ORDER BY 1", [("red",), ("green",)])
 
 
 def check_global_indexes(session):
@@ -255,34 +195,20 @@ def check_new_oids(cluster):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("catalog_loses_changes", [False, True])
-def test_abandonment_makes_table_unusable(start_cluster, catalog_loses_changes):
-    """REP-13, FEED-10: tables keep their rows, and indexes and slots work, after lost changes."""
+def test_tables_keep_their_rows_or_refuse(start_cluster, catalog_loses_changes):
+    """REP-13, FEED-10: lost tables can be dropped. Other tables, indexes and slots work."""
     cluster = start_cluster(workers=4, shards=16, threads=1)
-    lose_changes(cluster, catalog_loses_changes)
+    earlier_rows, later_rows = lose_changes(cluster, catalog_loses_changes)
     session = cluster.open_session()
     check_global_indexes(session)
-    check_rewritten_tables(session)
-    check_column_values(session, catalog_loses_changes)
-    check_enum_labels(session)
+    for name in CHANGES:
+        check_equal((name, read_rows(session, f"TABLE {name}")), (name, LOST_TABLE_ERROR))
+    run_until_success(session, "DROP TABLE IF EXISTS children, referenced")
+    del earlier_rows["referenced"]
+    check_and_drop_tables(session, earlier_rows, later_rows)
     for name in SEQUENCES:
         ((value,),) = run_until_success(session, f"SELECT nextval('{name}')")
         check_promise(value > 20, f"expected a new value of {name}; got {value}")
-    query = "SELECT relacl::text LIKE '%=r/%' IS TRUE FROM pg_class WHERE relname = 'granted'"
-    run_until_success(session, "SELECT count(*) FROM granted")
-    check_rows(session, query, [(not catalog_loses_changes,)])
-    for name, (_, keeps_rows) in CHANGES.items():
-        run_until_success(session, f"ALTER TABLE {name} ADD later_column int")
-        query = f"SELECT count(*), count(later_column) FROM {name} WHERE note = 'text'"
-        ((row_count, value_count),) = run_until_success(session, query)
-        check_equal(value_count, 0)
-        if keeps_rows:
-            check_equal(row_count, ROW_COUNT)
-    query = "SELECT count(*) FROM indexed WHERE buyer_id = 7"
-    check_equal(run_until_success(session, query), [(ROW_COUNT,)])
-    for name, value in (("retyped", 70), ("migrated", 10)):
-        check_equal(run_until_success(session, f"SELECT DISTINCT buyer_id FROM {name}"), [(value,)])
-    run_until_success(session, "DROP TABLE IF EXISTS children")
-    run_until_success(session, f"DROP TABLE {', '.join(CHANGES)}")
     check_promise(
         poll_until(lambda: try_create_slot(cluster, "new_feed"), 60), "expected a new slot"
     )

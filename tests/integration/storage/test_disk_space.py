@@ -334,46 +334,34 @@ def lose_statement_on_full_disks(cluster, connection, statement, catalog_loses_c
     cluster.start_node(lagging_worker)
     limit_free_space(cluster, 30 * MIB, [replicas[0], other_worker])
     for name in lost_workers:
-        cluster.run_admin("abandon", name, "--accept-data-loss")
+        cluster.run_admin("abandon", name, "--accept-data-loss", "--accept-table-loss")
 
 
 @pytest.mark.exclusive
-@pytest.mark.parametrize("catalog_loses_commits", [False, True])
-def test_drop_needs_no_space_for_a_replay(request, create_small_cluster, catalog_loses_commits):
-    """DISK-2, REP-13: a table can be dropped while its lost rewrite does not fit on the disks."""
+@pytest.mark.parametrize(
+    ("change", "catalog_loses_commits"),
+    [
+        ("ALTER body TYPE bytea USING body::bytea", False),
+        ("ALTER body TYPE bytea USING body::bytea", True),
+        ("ADD note text", True),
+    ],
+)
+def test_drop_of_lost_table_needs_no_space(
+    request, create_small_cluster, change, catalog_loses_commits
+):
+    """DISK-2, REP-13: a lost table can be dropped although no copy of it fits on the disks."""
     if rerun_in_mount_namespace(request):
         return
     cluster = create_small_cluster(size_mib=300, workers=4, shards=16)
     with create_table(cluster) as connection:
         assert try_insert(connection, 0)
-        statement = "ALTER TABLE documents ALTER body TYPE bytea USING body::bytea"
+        statement = f"ALTER TABLE documents {change}"
         lose_statement_on_full_disks(cluster, connection, statement, catalog_loses_commits)
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            execute_with_retries(connection, "SELECT count(*) FROM documents")
         execute_with_retries(connection, "DROP TABLE documents")
         execute_with_retries(connection, "CREATE TABLE documents ()")
         check_equal(count_rows(connection), 0)
-
-
-@pytest.mark.exclusive
-def test_repair_needs_no_space_for_a_copy(request, create_small_cluster):
-    """DISK-2, REP-13: a table can be read and dropped after a lost ADD COLUMN on full disks."""
-    if rerun_in_mount_namespace(request):
-        return
-    cluster = create_small_cluster(size_mib=300, workers=4, shards=16)
-    with create_table(cluster) as connection:
-        assert try_insert(connection, 0)
-        assert cluster.wait_for_catch_up()
-        lost_workers = read_placements(connection)[0][1][1:]
-        survivors = sorted(set(cluster.list_nodes("worker")) - set(lost_workers))
-        cluster.kill_nodes(survivors[0])
-        execute_with_retries(connection, "ALTER TABLE documents ADD note text")
-        cluster.kill_nodes(*lost_workers)
-        cluster.start_node(survivors[0])
-        limit_free_space(cluster, 30 * MIB, survivors)
-        for name in lost_workers:
-            cluster.run_admin("abandon", name, "--accept-data-loss")
-        cursor = execute_with_retries(connection, "SELECT count(*) FROM documents")
-        check_equal(cursor.fetchall(), [(100,)])
-        execute_with_retries(connection, "DROP TABLE documents")
 
 
 @pytest.mark.exclusive

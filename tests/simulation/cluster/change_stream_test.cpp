@@ -266,7 +266,9 @@ TEST_F(ChangeStream, WriteIgnoresTheDefinitionNumbersOfACommitWithTheSameTimesta
         "BEGIN; ALTER PUBLICATION accounts DROP TABLE accounts;"
         "ALTER PUBLICATION accounts ADD TABLE accounts;" +
         make_insertion(1000 + round));
-    ASSERT_EQ(cluster_.run_query(writer, "BEGIN; COMMENT ON TABLE others IS 'text';" +
+    // Two schema changes can have the same timestamp only if their home shards differ.
+    ASSERT_EQ(cluster_.run_query(writer, "BEGIN;" + make_insertion(3000 + round) +
+                                             "; COMMENT ON TABLE others IS 'text';" +
                                              make_insertion(2000 + round)),
               "");
     const auto reply = ScenarioCluster::start_query(writer, "COMMIT");

@@ -34,11 +34,12 @@ class WorkerLossFixture : public testing::Test, public ScenarioCluster {
     simulator.run_task(worker.process.get_loop(0), worker.role->prepare_exit(ShutdownMode::kFast));
     worker.process.crash_process({.is_power_loss = true});
   }
-  // Returns the error message, or an empty string.
-  std::string abandon_worker(WorkerNode& worker) {
+  // Returns the error with its detail and hint, or an empty string.
+  std::string abandon_worker(WorkerNode& worker, bool accepts_table_loss = false) {
     proto::AdminRequest request;
     request.set_kind(proto::AdminRequest::ABANDON_WORKER);
     request.set_node_name(worker.process.get_name());
+    request.set_accepts_table_loss(accepts_table_loss);
     try {
       simulator.run_task(
           operator_process.get_loop(0),
@@ -46,7 +47,7 @@ class WorkerLossFixture : public testing::Test, public ScenarioCluster {
                             {.controller_addresses = {"controller0:1", "controller1:1"}}));
       return "";
     } catch (const SqlError& error) {
-      return error.message;
+      return fmt::format("{}. {} {}", error.message, error.detail, error.hint);
     }
   }
   std::string read_balance_once() {

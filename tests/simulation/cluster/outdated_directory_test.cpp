@@ -103,7 +103,8 @@ TEST_F(OutdatedDirectory, AbandonmentAcceptsOnlyEarlierLosses) {
   ASSERT_EQ(read_balance_once(), "error 40001");
   survivor.process.crash_process();
   simulator.run_for(2s);
-  ASSERT_EQ(abandon_worker(survivor), "");
+  EXPECT_NE(abandon_worker(survivor).find("an older copy"), std::string::npos);
+  ASSERT_EQ(abandon_worker(survivor, /*accepts_table_loss=*/true), "");
   ASSERT_EQ(read_balance_once(), "0");
   EXPECT_EQ(get_status(lost_id), "");
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/routines/advisory_locks.h"
 #include "simulation/cluster/scenario_cluster.h"
+#include "simulation/cluster/schema_decision_tap.h"
 #include "transaction/messages.pb.h"
 #include "types/distribution.h"
 
@@ -405,7 +406,7 @@ TEST(TableLock, ConcurrentIndexOperationWaitsForTheOutcomeOfItsStep) {
   ASSERT_EQ(cluster.run_query(migration, "CREATE INDEX by_note ON accounts (note)"), "");
   const auto& catalog =
       *std::ranges::find(cluster.accounts, 0, &ScenarioCluster::Account::shard_id);
-  cluster.intercept_request<proto::CommitRequest>([&] {
+  intercept_schema_decision(cluster, [&] {
     for (SimulatedProcess* worker : catalog.followers) worker->crash_process();
   });
   const auto reply = ScenarioCluster::start_query(migration, "DROP INDEX CONCURRENTLY by_note");

@@ -2,8 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "coordinator/commands/ddl/rewrite_log.h"
-#include "coordinator/commands/ddl/rewrite_manifest.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -62,34 +60,28 @@ DescriptorPtr strip_constraints(RelationDescriptor table) {
 
 // Between its calls, the target has exactly the rows of the source at `snapshot_`, under the same
 // keys. A round advances that snapshot. It deletes all outdated rows before it inserts any, so that
-// a unique value can pass from one row to another. The manifest follows the target.
+// a unique value can pass from one row to another.
 class TableCopy {
  public:
-  TableCopy(SessionContext& session, DescriptorPtr source, const RewriteRecord& record)
+  TableCopy(SessionContext& session, DescriptorPtr source, const RelationDescriptor& target)
       : session_(session),
         transaction_(session.transaction.get_distributed_transaction()),
         source_(std::move(source)),
         source_shard_(source_->placement.shard_id),
-        copies_{{strip_constraints(record.target)}} {
-    if (record.manifest_id != 0) copies_.push_back({strip_constraints(describe_manifest(record))});
-  }
+        target_(strip_constraints(target)) {}
 
   Task<> copy_all_rows() {
-    Copy& target = copies_.front();
     co_await run_binding(session_, [&](const BindingContext& context) {
-      target.indexes = bind_maintained_indexes(*target.relation, context);
+      indexes_ = bind_maintained_indexes(*target_, context);
     });
-    std::erase_if(target.indexes, [](const BoundIndex& index) {
+    std::erase_if(indexes_, [](const BoundIndex& index) {
       return index.is_primary_key() && !index.is_global;
     });
     session_.transaction.begin_statement();
     co_await send_source_request(ShardOperation::kTrackChanges, "");
     snapshot_ = co_await take_snapshot();
-    for (const Copy& copy : copies_) {
-      PlanNodePtr scan =
-          project_copied_columns(copy, make_plan_node(ScanNode{.relation = source_}));
-      co_await insert_rows(copy, make_plan_node(GatherNode{}, std::move(scan)));
-    }
+    PlanNodePtr scan = project_copied_columns(make_plan_node(ScanNode{.relation = source_}));
+    co_await insert_rows(make_plan_node(GatherNode{}, std::move(scan)));
   }
 
   // Returns the number of keys that the round has copied.
@@ -102,22 +94,12 @@ class TableCopy {
     }
     snapshot_ = new_snapshot;
     if (keys.empty()) co_return 0;
-    for (const Copy& copy : copies_) {
-      select_source_keys(keys);
-      co_await insert_rows(copy,
-                           gather_by_key(project_copied_columns(copy, scan_input_keys(source_))));
-    }
+    select_source_keys(keys);
+    co_await insert_rows(gather_by_key(project_copied_columns(scan_input_keys(source_))));
     co_return keys.size();
   }
 
-  [[nodiscard]] bool has_copied_rows() const { return has_copied_rows_; }
-
  private:
-  struct Copy {
-    DescriptorPtr relation;
-    IndexList indexes{};
-  };
-
   // Starts a statement.
   Task<Timestamp> take_snapshot() {
     session_.transaction.begin_statement();
@@ -170,25 +152,24 @@ class TableCopy {
     return make_column(source_->columns.size() + 1, TypeId::kBytea);
   }
 
-  [[nodiscard]] PlanNodePtr project_copied_columns(const Copy& copy, PlanNodePtr scan) const {
+  [[nodiscard]] PlanNodePtr project_copied_columns(PlanNodePtr scan) const {
     ProjectNode projection;
     for (uint32_t index = 0; index < source_->columns.size(); ++index)
-      projection.expressions.push_back(make_copied_column(*copy.relation, index));
-    if (copy.relation->primary_key.empty()) projection.expressions.push_back(make_key_column());
+      projection.expressions.push_back(make_copied_column(*target_, index));
+    if (target_->primary_key.empty()) projection.expressions.push_back(make_key_column());
     return make_plan_node(std::move(projection), std::move(scan));
   }
 
-  Task<> insert_rows(const Copy& copy, PlanNodePtr rows) {
-    RoutedInsertNode insert{.relation = copy.relation, .indexes = copy.indexes};
+  Task<> insert_rows(PlanNodePtr rows) {
+    RoutedInsertNode insert{.relation = target_, .indexes = indexes_};
     const auto plan = create_internal_plan(make_plan_node(std::move(insert), std::move(rows)));
     begin_statement_at_snapshot();
-    if (co_await run_load(session_, copy.relation->id, copy.relation->indexes, plan) > 0)
-      has_copied_rows_ = true;
+    co_await run_load(session_, target_->id, target_->indexes, plan);
   }
 
   // The source's rows at `snapshot_` tell which keys the target has, and on which shards.
   Task<> delete_rows(std::span<const Value> keys) {
-    const RelationDescriptor& target = *copies_.front().relation;
+    const RelationDescriptor& target = *target_;
     ProjectNode projection{
         {make_key_column(), make_copied_column(target, target.placement.distribution_column)}};
     const auto lookup = create_internal_plan(
@@ -204,19 +185,16 @@ class TableCopy {
     }
     if (copied_keys.empty()) co_return;
 
-    for (const Copy& copy : copies_) {
-      const auto deletion = create_internal_plan(gather_by_key(
-          make_plan_node(DeleteNode{.indexes = copy.indexes}, scan_input_keys(copy.relation))));
-      session_.copy_source =
-          std::make_unique<KeySource>(copied_keys, [&](size_t index) { return shard_ids[index]; });
-      session_.transaction.begin_statement();
-      const uint64_t row_count =
-          co_await run_load(session_, copy.relation->id, copy.relation->indexes, deletion);
-      if (row_count != copied_keys.size()) {
-        throw SqlError(SqlState::kInternalError,
-                       R"(the copy of table "{}" has {} of {} changed rows)", source_->name,
-                       row_count, copied_keys.size());
-      }
+    const auto deletion = create_internal_plan(
+        gather_by_key(make_plan_node(DeleteNode{.indexes = indexes_}, scan_input_keys(target_))));
+    session_.copy_source =
+        std::make_unique<KeySource>(copied_keys, [&](size_t index) { return shard_ids[index]; });
+    session_.transaction.begin_statement();
+    const uint64_t row_count = co_await run_load(session_, target_->id, target_->indexes, deletion);
+    if (row_count != copied_keys.size()) {
+      throw SqlError(SqlState::kInternalError,
+                     R"(the copy of table "{}" has {} of {} changed rows)", source_->name,
+                     row_count, copied_keys.size());
     }
   }
 
@@ -224,10 +202,9 @@ class TableCopy {
   DistributedTransaction& transaction_;
   const DescriptorPtr source_;
   const ShardId source_shard_;
-  // The target, and its manifest if it has one.
-  std::vector<Copy> copies_;
+  const DescriptorPtr target_;
+  IndexList indexes_;
   Timestamp snapshot_ = 0;
-  bool has_copied_rows_ = false;
 };
 
 }  // namespace
@@ -244,14 +221,7 @@ Task<> rewrite_table_concurrently(SessionContext& session, DescriptorPtr table,
   co_await session.access_share_locks.lock_table(*table);
   co_await create_on_shards(session, changed);
 
-  RewriteRecord record{*table, changed, {}};
-  if (co_await choose_manifest_kind(session, record) != ManifestKind::kNone) {
-    record.manifest_id = session.loop.id_allocator.allocate_unique_id();
-    const RelationDescriptor manifest = describe_manifest(record);
-    co_await create_on_shards(session, manifest);
-  }
-
-  TableCopy copy(session, table, record);
+  TableCopy copy(session, table, changed);
   session.progress.start_phase("copying rows");
   co_await copy.copy_all_rows();
   session.progress.start_phase("catching up");
@@ -265,7 +235,7 @@ Task<> rewrite_table_concurrently(SessionContext& session, DescriptorPtr table,
   co_await lock_on_shards(session, *table);
   session.progress.start_phase("replacing table");
   co_await copy.copy_changed_rows();
-  co_await retire_rewritten_relation(session, std::move(record), copy.has_copied_rows());
+  co_await drop_from_shards(session, *table);
   co_await session.catalog.replace_entry(*table, std::move(changed));
 }
 

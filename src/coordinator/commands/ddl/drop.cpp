@@ -3,9 +3,9 @@
 #include <set>
 #include "catalog/object_dependencies.h"
 #include "coordinator/commands/ddl/key_ddl.h"
+#include "coordinator/commands/ddl/lost_tables.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
-#include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/commands/partitions/partition_ddl.h"
@@ -78,10 +78,10 @@ class DropList {
       if (is_dropped_with_parent(*entry)) continue;
       // An earlier entry can have had the same root.
       if (entry->partitioning) entry = co_await session_.catalog.lock_entry(get_oid_key(*entry));
-      entry = co_await discard_pending_replay(session_, entry);
+      entry = co_await replace_lost_table(session_, entry);
       entry = co_await exclude_table_readers(session_, entry);
     }
-    // The other tables that this changes must have been repaired.
+    // The other tables that this changes must not be lost.
     session_.access_share_locks.set_dropping_tables(false);
     co_await drop_table_foreign_keys(session_, entries_, cascade_.is_cascading());
     // Views are first, because they can read the columns that drop_type_uses drops. Sequences and

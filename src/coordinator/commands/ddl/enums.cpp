@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "catalog/entry_types.h"
-#include "coordinator/commands/ddl/enum_label_log.h"
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/type_users.h"
 
@@ -82,9 +81,6 @@ Task<> alter_enum(SessionContext& session, const ast::AlterEnumStatement& statem
   const DescriptorPtr entry =
       co_await lock_object(session, statement.object, /*requires_kind=*/true);
   EnumDefinition definition = get_enum_definition(entry->get_defined_type());
-  // The new label must not take the position of a lost one that the repair has yet to restore.
-  if (session.loop.cluster_view.get_map().abandonment_version != 0)
-    co_await add_recorded_labels(session, *entry, definition);
   if (statement.if_not_exists &&
       std::ranges::count(definition.labels, statement.label, &EnumLabel::name) > 0) {
     send_skip_notice(session, {SqlState::kDuplicateObject, R"(enum label "{}" already exists)",
@@ -103,10 +99,7 @@ Task<> alter_enum(SessionContext& session, const ast::AlterEnumStatement& statem
                      : definition.labels.size(),
                  statement.label);
   }
-  const EnumLabel label = definition.labels[get_label_index(definition, statement.label)];
-  const std::vector<DescriptorPtr> tables =
-      co_await replace_type(session, entry, *entry, intern_enum_type(std::move(definition)));
-  co_await record_enum_label(session, *entry, label, tables);
+  co_await replace_type(session, entry, *entry, intern_enum_type(std::move(definition)));
 }
 
 }  // namespace tessera

@@ -3,8 +3,8 @@
 #include <absl/strings/ascii.h>
 #include "catalog/databases.h"
 #include "coordinator/commands/ddl/create_table.h"
+#include "coordinator/commands/ddl/lost_tables.h"
 #include "coordinator/commands/ddl/object_lookup.h"
-#include "coordinator/commands/ddl/table_repair.h"
 #include "coordinator/commands/ddl/table_storage.h"
 #include "coordinator/commands/roles/command_authorization.h"
 #include "coordinator/commands/roles/setting_commands.h"
@@ -189,7 +189,7 @@ Task<> drop_database(SessionContext& session, const ast::DropStatement& statemen
         continue;
       DescriptorPtr entry = co_await session.catalog.lock_entry(get_oid_key(*listed));
       if (!entry) continue;
-      entry = co_await discard_pending_replay(session, entry);
+      entry = co_await replace_lost_table(session, entry);
       if (entry->kind == RelationKind::kTable) co_await drop_from_shards(session, *entry);
       co_await session.catalog.delete_entry(*entry);
     }

@@ -2,31 +2,54 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/background_transaction.h"
+#include "coordinator/commands/ddl/lost_tables.h"
 #include "coordinator/commands/ddl/relation_versions.h"
-#include "coordinator/commands/ddl/rewrite_log.h"
-#include "coordinator/commands/ddl/rewrite_manifest.h"
+#include "transaction/peer_groups.h"
+#include "transaction/request_shards.h"
+#include "types/row_codec.h"
 
 namespace tessera {
 namespace {
 
 constexpr Duration kRemovalRetryInterval = 2s;
+// Only its rows on shard 0 are read. Nothing reads the other small tables of those releases, whose
+// ids 42, 47 and 48 must not be reused.
+constexpr RelationId kRewriteLogId = 41;
 
-Task<> drop_unused_relation(SessionContext& session, const RelationDescriptor& relation,
-                            const DescriptorPtr& table) {
-  if (table && table->id == relation.id) co_return;
-  const std::vector<ShardId> shard_ids =
-      list_relation_shards(relation, session.loop.cluster_view.get_shard_count());
-  co_await force_relation_version(session, {relation.id, 0}, shard_ids);
-  // They exist on the shards that have lost the rewrite.
-  for (const RelationVersion& index : list_index_storage(relation))
-    co_await force_relation_version(session, {index.relation_id, 0}, shard_ids);
+struct RewriteRecord {
+  RelationDescriptor source;
+  RelationDescriptor target;
+  // An auxiliary relation on the target's shards, or 0.
+  RelationId manifest_id = 0;
+};
+
+std::shared_ptr<const StatementPlan> plan_log_statement(std::string_view text) {
+  using enum TypeId;
+  return plan_internal_statement(
+      text, {make_catalog_table(kRewriteLogId, "rewrites", 2,
+                                {{"table_oid", kInt8}, {"target_id", kInt8}, {"record", kBytea}})});
+}
+
+// A row of the two descriptors and then pairs of fields. A single last field that is not NULL is a
+// row that starts with `manifest_id`.
+RewriteRecord decode_rewrite_record(std::string_view bytes) {
+  const Row fields = decode_row(bytes);
+  RewriteRecord record{decode_relation_descriptor(fields[0].get_string()),
+                       decode_relation_descriptor(fields[1].get_string())};
+  if (fields.size() % 2 == 1 && !fields.back().is_null())
+    record.manifest_id = decode_row(fields.back().get_string())[0].get_integer();
+  return record;
+}
+
+Task<> read_rewrite_records(SessionContext& session, std::vector<RewriteRecord>& records) {
+  const auto plan = plan_log_statement("SELECT record FROM rewrites");
+  for (const Row& row : co_await session.transaction.read_rows_separately(plan, {}))
+    records.push_back(decode_rewrite_record(row[0].get_string()));
 }
 
 // The table's definition is read after `record`, so it is the target or a successor of that, unless
@@ -34,81 +57,75 @@ Task<> drop_unused_relation(SessionContext& session, const RelationDescriptor& r
 // for replicas if it is set.
 Task<> remove_rewrite(SessionContext& session, const RewriteRecord& record, bool& is_waiting) {
   constexpr auto kSource = SessionCatalog::Source::kCatalog;
+  LoopContext& loop = session.loop;
   DescriptorPtr table = co_await session.catalog.find_object(record.source.oid, kSource);
   // The partition can be detached, and its root dropped, between the two reads.
   while (table && table->is_partition()) {
     table = co_await session.catalog.find_object(table->get_root_oid(), kSource);
     if (!table) table = co_await session.catalog.find_object(record.source.oid, kSource);
   }
-  // A dropped table needs no rows, even if an abandonment loses its DROP TABLE.
   if (table) {
     if (is_waiting) co_return;
+    // The source can have the only copy of a lost table's rows.
+    if (can_be_lost(loop, *table)) co_await reject_lost_table(loop, session.transaction, *table);
     try {
-      // Any shard can be the home shard of the rewrite, and these include all of them.
-      for (const StoredRelation& relation : list_stored_relations(session.loop, *table))
-        co_await wait_for_replicas(session.loop, relation);
+      // No SchemaLag covers this rewrite, whose home shard can be any shard.
+      const StoredRelation all_shards{.shard_ids = list_all_shards(loop.cluster_view)};
+      co_await wait_for_replicas(loop, all_shards);
     } catch (const SqlError& error) {
       is_waiting = error.sqlstate == SqlState::kLockNotAvailable;
       throw;
     }
   }
-  if (!co_await lock_rewrite(session, record)) co_return;
-  co_await drop_unused_relation(session, record.source, table);
-  if (record.manifest_id != 0) {
-    const RelationDescriptor manifest = describe_manifest(record);
-    co_await drop_unused_relation(session, manifest, table);
+  const auto deletion = plan_log_statement(
+      "DELETE FROM rewrites WHERE table_oid = $1 AND target_id = $2 RETURNING table_oid");
+  Row key{Value::from_integer(record.source.oid),
+          Value::from_integer(static_cast<int64_t>(record.target.id))};
+  if (!co_await session.transaction.run_plan(deletion, std::move(key))) co_return;
+  if (!table || table->id != record.source.id) {
+    for (const StoredRelation& relation : list_stored_relations(loop, record.source))
+      co_await force_relation_version(session, {relation.version.relation_id, 0},
+                                      relation.shard_ids);
   }
-  if (table && table->id != record.source.id && record.has_retired_source) {
-    co_await archive_rewrite(session, record);
-  } else {
-    co_await delete_rewrite(session, record);
-  }
+  if (record.manifest_id == 0) co_return;
+  const std::vector<ShardId> shard_ids =
+      list_relation_shards(record.target, loop.cluster_view.get_shard_count());
+  co_await force_relation_version(session, {record.manifest_id, 0}, shard_ids);
 }
 
-// The archive is read first, so a table that the catalog then lacks has been dropped.
-Task<> prune_archive(SessionContext& session) {
-  std::set<uint32_t> oids = co_await list_archived_table_oids(session);
-  std::vector<DescriptorPtr> entries;
-  if (oids.empty() || !co_await try_list_all_entries(session.loop, entries)) co_return;
-  for (const DescriptorPtr& entry : entries) oids.erase(entry->oid);
-  for (const uint32_t oid : oids) co_await delete_archived_rewrites(session, oid);
-}
-
-Task<> read_rewrites(SessionContext& session, std::vector<RewriteRecord>& records) {
-  records = co_await list_catalog_rewrites(session);
+// Returns false if a record remains.
+Task<bool> try_remove_rewrites(LoopContext& loop) {
+  std::vector<RewriteRecord> records;
+  bool is_finished = !co_await try_in_new_session(
+      loop, /*database_oid=*/0,
+      [&](SessionContext& session) { return read_rewrite_records(session, records); });
+  // A replica that is behind delays the other records too.
+  bool is_waiting = false;
+  for (const RewriteRecord& record : records) {
+    const std::unique_ptr<SqlError> error = co_await try_in_new_session(
+        loop, record.source.database_oid,
+        [&](SessionContext& session) { return remove_rewrite(session, record, is_waiting); });
+    if (!error) continue;
+    spdlog::debug(R"(keeping the former rows of table "{}": {})", record.source.name,
+                  error->message);
+    is_finished = false;
+  }
+  co_return is_finished;
 }
 
 Task<> remove_retired_relations(LoopContext& loop) {
-  while (const uint64_t request_count = loop.recovery_state.removal_request_count) {
-    std::vector<RewriteRecord> records;
-    bool is_finished = !co_await try_in_new_session(
-        loop, /*database_oid=*/0,
-        [&](SessionContext& session) { return read_rewrites(session, records); });
-    // A replica that is behind delays the other records too.
-    bool is_waiting = false;
-    for (const RewriteRecord& record : records) {
-      const std::unique_ptr<SqlError> error = co_await try_in_new_session(
-          loop, record.source.database_oid,
-          [&](SessionContext& session) { return remove_rewrite(session, record, is_waiting); });
-      if (!error) continue;
-      spdlog::debug(R"(keeping the former rows of table "{}": {})", record.source.name,
-                    error->message);
-      is_finished = false;
-    }
-    if (is_finished) {
-      // After a failure, the next rewrite repeats this.
-      if (!records.empty()) co_await try_in_new_session(loop, /*database_oid=*/0, prune_archive);
-      loop.recovery_state.removal_request_count -= request_count;
-    } else {
-      co_await loop.event_loop.sleep_for(kRemovalRetryInterval);
-    }
-  }
+  while (!co_await try_remove_rewrites(loop))
+    co_await loop.event_loop.sleep_for(kRemovalRetryInterval);
+  loop.recovery_state.is_removing_retired_relations = false;
 }
 
 }  // namespace
 
-void start_retired_relation_removal(LoopContext& loop) {
-  if (++loop.recovery_state.removal_request_count == 1)
+Task<> start_retired_relation_removal(SessionContext& session) {
+  std::vector<RewriteRecord> records;
+  co_await read_rewrite_records(session, records);
+  LoopContext& loop = session.loop;
+  if (!records.empty() && !std::exchange(loop.recovery_state.is_removing_retired_relations, true))
     loop.event_loop.spawn_task(remove_retired_relations(loop));
 }
 

@@ -1,15 +1,10 @@
 #include "coordinator/commands/ddl/table_storage.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 
 #include "catalog/partition_tables.h"
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/copy/restore_mode.h"
-#include "coordinator/commands/ddl/dropped_expression_log.h"
-#include "coordinator/commands/ddl/rewrite_log.h"
-#include "coordinator/commands/ddl/rewrite_manifest.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/execution/command_runner.h"
 #include "coordinator/schema/access_control/query_authorization.h"
@@ -17,10 +12,8 @@
 #include "coordinator/state/session_computation.h"
 #include "sql/binder/bound_form.h"
 #include "sql/parser/parser.h"
-#include "sql/plan/plan_traversal.h"
 #include "sql/plan/speculative_update.h"
 #include "sql/plan/stored_text.h"
-#include "sql/plan/user_function.h"
 #include "sql/planner/planner.h"
 
 namespace tessera {
@@ -28,9 +21,6 @@ namespace {
 
 constexpr uint64_t kNoVersion = 0;
 constexpr uint64_t kFirstVersion = 1;
-// Conversions use the source's columns without a qualifier, so these names must differ from them.
-constexpr std::string_view kManifestKeyName = R"("........manifest.key........")";
-constexpr std::string_view kManifestValueName = R"("........manifest.value........")";
 
 Task<> change_version(SessionContext& session, const RelationDescriptor& relation,
                       uint64_t old_version, uint64_t new_version,
@@ -79,23 +69,9 @@ LockMode choose_lock_mode(const RelationDescriptor& table, const RelationDescrip
   return adds_only_keys(table, changed) ? kWriteBlockingChangeLock : LockMode::kAccessExclusive;
 }
 
-void raise_volatility(const PlanNode& node, Volatility& volatility) {
-  PlanOperation operation = node.operation;
-  for_each_expression(operation, [&](const ExpressionPtr& expression) {
-    if (expression->volatility == Volatility::kVolatile) volatility = Volatility::kVolatile;
-    visit_expression(*expression, [&](const Expression& part) {
-      if (part.function != nullptr) volatility = std::max(volatility, part.function->volatility);
-      if (part.kind == ExpressionKind::kSessionCall &&
-          (!part.user_function || part.user_function->routine->get_routine().volatility != 'i'))
-        volatility = std::max(volatility, Volatility::kStable);
-    });
-  });
-  for (const PlanNodePtr& input : node.inputs) raise_volatility(*input, volatility);
-}
-
 Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
     SessionContext& session, std::string text, std::vector<DescriptorPtr> tables,
-    RowCopyOptions options, std::vector<DataType> parameter_types = {}) {
+    bool keeps_row_keys) {
   const size_t table_count = tables.size();
   std::ranges::copy(session.catalog.get_definition_types(), std::back_inserter(tables));
   for (size_t index = 0; index < table_count; ++index) {
@@ -112,11 +88,8 @@ Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
           context.is_restore = is_restore;
           // A validation or a rewrite covers all rows.
           context.row_security = nullptr;
-          context.exposes_row_keys =
-              options.keeps_row_keys || options.manifest || options.distribution_manifest ||
-              !options.selected_keys.empty() || !options.omitted_keys.empty();
-          context.assigns_row_keys = options.keeps_row_keys;
-          plan = plan_statement(parse_statements(text).front(), context, parameter_types,
+          context.exposes_row_keys = context.assigns_row_keys = keeps_row_keys;
+          plan = plan_statement(parse_statements(text).front(), context, {},
                                 ParameterPolicy::kDeclaredOnly)
                      .plan;
         },
@@ -129,58 +102,13 @@ Task<std::shared_ptr<const StatementPlan>> plan_composed_statement(
   }
 }
 
-Task<std::shared_ptr<const StatementPlan>> plan_conversion(SessionContext& session,
-                                                           const RelationDescriptor& source,
-                                                           const std::string& conversion) {
-  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(source)};
-  return plan_definition_query(session,
-                               fmt::format("SELECT {} FROM {}", conversion,
-                                           format_qualified_name(source.get_qualified_name())),
-                               std::move(tables));
-}
-
-// Returns a subquery with the column `key`.
-std::string format_key_list(std::span<const std::string> keys) {
-  const auto append_hex = [](std::string* text, const std::string& key) {
-    *text += absl::BytesToHexString(key);
-  };
-  return fmt::format(
-      "(SELECT pg_catalog.decode(hex, 'hex') AS key FROM pg_catalog.unnest("
-      "pg_catalog.string_to_array('{}', ',')) hex OFFSET 0)",
-      absl::StrJoin(keys, ",", append_hex));
-}
-
-// Creates the target of `record`, and its manifest if it needs one. Returns whether it has rows.
-Task<bool> load_rewritten_rows(SessionContext& session, RewriteRecord& record) {
-  const RelationDescriptor& source = record.source;
-  const RelationDescriptor& target = record.target;
-  const ManifestKind kind = co_await choose_manifest_kind(session, record);
-  if (kind == ManifestKind::kRows) {
-    const RelationDescriptor manifest = co_await load_manifest(session, record, kind);
-    const RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys()};
-    const auto plan = co_await plan_row_copy(session, manifest, target, {}, options);
-    co_return co_await load_new_table(session, target, plan) > 0;
-  }
-  RowCopyOptions options{.keeps_row_keys = record.keeps_row_keys(),
-                         .qualifies_row_keys = record.has_ambiguous_keys()};
-  if (kind == ManifestKind::kComputedKeys) {
-    options.distribution_manifest =
-        std::make_shared<RelationDescriptor>(co_await load_manifest(session, record, kind));
-  }
-  const auto plan = co_await plan_row_copy(session, source, target, record.new_values, options);
-  const bool has_rows = co_await load_new_table(session, target, plan) > 0;
-  if (kind == ManifestKind::kKeys && (has_rows || source.placement == target.placement))
-    co_await load_manifest(session, record, kind);
-  co_return has_rows;
-}
-
 }  // namespace
 
 Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session,
                                                          RelationDescriptor source,
                                                          RelationDescriptor target,
                                                          const ColumnValues& new_values,
-                                                         const RowCopyOptions& options) {
+                                                         bool keeps_row_keys) {
   // Both keep their name, which errors show.
   source.schema = "source";
   target.schema = "target";
@@ -198,7 +126,6 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
              return mentions_column(check.expression, entry.first);
            });
   });
-  const std::string alias = source.name == "other" ? "another" : "other";
   std::vector<std::string> names;
   std::vector<std::string> values;
   for (uint32_t index = 0; index < target.columns.size(); ++index) {
@@ -212,123 +139,28 @@ Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session
     const auto value = new_values.find(index);
     values.push_back(value != new_values.end() ? value->second
                                                : format_name(source.columns[index].name));
-    if (options.distribution_manifest && index == target.placement.distribution_column)
-      values.back() = fmt::format("{}.{}", alias, kManifestValueName);
   }
-  std::string row_key = fmt::format("{}.{}", format_name(source.name), kRowKeyColumnName);
-  if (options.qualifies_row_keys) {
-    row_key = fmt::format("({} || {}.{}::pg_catalog.text::pg_catalog.bytea)", row_key,
-                          format_name(source.name), kRowShardColumnName);
-  }
-  if (options.keeps_row_keys) values.push_back(row_key);
-  std::string source_item = "source." + format_name(source.name);
-  if (!options.selected_keys.empty()) {
-    // OFFSET keeps the condition out of the scan, whose filter cannot read a row's key.
-    source_item = fmt::format("(SELECT *, {} FROM {} OFFSET 0) {}", kRowKeyColumnName, source_item,
-                              format_name(source.name));
-  }
-  std::vector<DataType> parameter_types;
-  if (options.reads_parameters) {
-    std::vector<std::string> items;
-    for (const ColumnDescriptor& column : source.columns) {
-      if (column.is_dropped) continue;
-      parameter_types.push_back(column.type);
-      items.push_back(fmt::format("${} AS {}", parameter_types.size(), format_name(column.name)));
+  if (keeps_row_keys) {
+    values.push_back(fmt::format("{}.{}", format_name(source.name), kRowKeyColumnName));
+    // The source can be from release 0.1, which generated equal keys on different shards.
+    if (source.is_hash_distributed() && !source.origin.is_rewrite) {
+      values.back() = fmt::format("({} || {}.{}::pg_catalog.text::pg_catalog.bytea)", values.back(),
+                                  format_name(source.name), kRowShardColumnName);
     }
-    source_item = fmt::format("(SELECT {} OFFSET 0) {}", absl::StrJoin(items, ", "),
-                              format_name(source.name));
   }
   std::string text =
-      fmt::format("INSERT INTO target.{} {} SELECT {} FROM {}", format_name(target.name),
+      fmt::format("INSERT INTO target.{} {} SELECT {} FROM source.{}", format_name(target.name),
                   names.empty() ? "" : "(" + absl::StrJoin(names, ", ") + ")",
-                  absl::StrJoin(values, ", "), source_item);
-  std::vector<DescriptorPtr> tables;
-  const auto add_table = [&](RelationDescriptor table, std::string schema) {
-    table.schema = std::move(schema);
-    // The global entries of `target` can be incomplete.
-    table.primary_key.clear();
-    tables.push_back(std::make_shared<RelationDescriptor>(std::move(table)));
-    return format_qualified_name(tables.back()->get_qualified_name());
-  };
-  if (const DescriptorPtr& manifest = options.distribution_manifest) {
-    text += fmt::format(
-        " JOIN (SELECT {0}, {1} FROM {2} OFFSET 0) {3} ({4}, {5}) ON {3}.{4} = {6}",
-        kRowKeyColumnName,
-        format_name(manifest->columns[manifest->placement.distribution_column].name),
-        add_table(*manifest, "manifest"), alias, kManifestKeyName, kManifestValueName, row_key);
-  }
-  std::string_view keyword = "WHERE";
-  const auto add_condition = [&](std::string_view predicate, std::string_view from_item,
-                                 std::string_view condition) {
-    text += fmt::format(" {} {} (SELECT FROM {} {} WHERE {})", std::exchange(keyword, "AND"),
-                        predicate, from_item, alias, condition);
-  };
-  const auto exclude_matches = [&](std::string_view from_item, std::string_view condition) {
-    add_condition("NOT EXISTS", from_item, condition);
-  };
-  const std::string is_listed =
-      fmt::format("{}.key = {}.{}", alias, format_name(source.name), kRowKeyColumnName);
-  if (!options.selected_keys.empty())
-    add_condition("EXISTS", format_key_list(options.selected_keys), is_listed);
-  if (!options.omitted_keys.empty())
-    exclude_matches(format_key_list(options.omitted_keys), is_listed);
-  if (options.manifest) {
-    // OFFSET keeps the condition out of the scan, whose filter cannot read a row's key.
-    exclude_matches(fmt::format("(SELECT {} AS key FROM {} OFFSET 0)", kRowKeyColumnName,
-                                add_table(*options.manifest, "manifest")),
-                    fmt::format("{}.key = {}", alias, row_key));
-  }
-  if (options.skips_existing_keys) {
-    std::vector<std::string> conditions;
-    for (const uint32_t index : target.primary_key) {
-      conditions.push_back(
-          fmt::format("{}.{} = {}.{}", alias, format_name(target.columns[index].name),
-                      format_name(source.name), format_name(source.columns[index].name)));
-    }
-    exclude_matches(add_table(target, "existing"), absl::StrJoin(conditions, " AND "));
-  }
-  tables.push_back(std::make_shared<RelationDescriptor>(std::move(source)));
-  tables.push_back(std::make_shared<RelationDescriptor>(std::move(target)));
-  return plan_composed_statement(session, std::move(text), std::move(tables), options,
-                                 std::move(parameter_types));
-}
-
-Task<std::shared_ptr<const StatementPlan>> plan_keyed_scan(SessionContext& session,
-                                                           RelationDescriptor relation) {
-  std::string text = fmt::format("SELECT *, {} FROM {}", kRowKeyColumnName,
-                                 format_qualified_name(relation.get_qualified_name()));
-  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(relation))};
-  return plan_keyed_query(session, std::move(text), std::move(tables));
-}
-
-Task<std::shared_ptr<const StatementPlan>> plan_keyed_query(SessionContext& session,
-                                                            std::string text,
-                                                            std::vector<DescriptorPtr> tables) {
-  return plan_composed_statement(session, std::move(text), std::move(tables),
-                                 {.keeps_row_keys = true});
+                  absl::StrJoin(values, ", "), format_name(source.name));
+  std::vector<DescriptorPtr> tables{std::make_shared<RelationDescriptor>(std::move(source)),
+                                    std::make_shared<RelationDescriptor>(std::move(target))};
+  return plan_composed_statement(session, std::move(text), std::move(tables), keeps_row_keys);
 }
 
 Task<std::shared_ptr<const StatementPlan>> plan_definition_query(
     SessionContext& session, std::string text, std::vector<DescriptorPtr> tables) {
-  return plan_composed_statement(session, std::move(text), std::move(tables), {});
-}
-
-Task<Volatility> find_conversion_volatility(SessionContext& session,
-                                            const RelationDescriptor& source,
-                                            const std::string& conversion) {
-  const auto plan = co_await plan_conversion(session, source, conversion);
-  Volatility volatility = Volatility::kImmutable;
-  raise_volatility(*plan->root, volatility);
-  // A call without columns can have become a subquery.
-  for (const Subquery& subquery : plan->subqueries) {
-    if (subquery.root) raise_volatility(*subquery.root, volatility);
-  }
-  co_return volatility;
-}
-
-Task<bool> calls_stored_function(SessionContext& session, const RelationDescriptor& source,
-                                 const std::string& conversion) {
-  co_return (co_await plan_conversion(session, source, conversion))->has_user_calls;
+  return plan_composed_statement(session, std::move(text), std::move(tables),
+                                 /*keeps_row_keys=*/false);
 }
 
 Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,
@@ -378,9 +210,8 @@ Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relat
   }
 }
 
-Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation,
-                        uint64_t final_version) {
-  co_await change_version(session, relation, relation.version, final_version);
+Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation) {
+  co_await change_version(session, relation, relation.version, kNoVersion);
   for (const auto& [id, version] : list_index_storage(relation)) {
     co_await change_table_storage(session, relation, {id, version, kNoVersion});
   }
@@ -463,7 +294,6 @@ Task<DescriptorPtr> store_table_version(SessionContext& session, DescriptorPtr t
   } else {
     changed.version = session.catalog.allocate_version();
     co_await change_version(session, *table, table->version, changed.version, mode);
-    co_await record_dropped_expressions(session, *table, changed);
   }
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
 }
@@ -497,19 +327,10 @@ Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,
   record_rewrite_origin(*table, changed);
   changed.missing_values.clear();
   co_await bind_table_expressions(session, changed, table.get());
-  RewriteRecord record{*table, changed, std::move(new_values)};
-  for (const DescriptorPtr& entry : session.catalog.get_definition_types()) {
-    if (entry) record.entries[entry->oid] = entry;
-  }
-  bool has_rows = false;
-  {
-    const absl::Cleanup end_log = [&,
-                                   outer_log = session.catalog.set_routine_log(&record.entries)] {
-      session.catalog.set_routine_log(outer_log);
-    };
-    has_rows = co_await load_rewritten_rows(session, record);
-  }
-  co_await retire_rewritten_relation(session, std::move(record), has_rows);
+  const bool keeps_row_keys = table->primary_key.empty() && changed.primary_key.empty();
+  const auto plan = co_await plan_row_copy(session, *table, changed, new_values, keeps_row_keys);
+  co_await load_new_table(session, changed, plan);
+  co_await drop_from_shards(session, *table);
   co_return co_await session.catalog.replace_entry(*table, std::move(changed));
 }
 

@@ -28,9 +28,7 @@ void assign_relation_id(SessionContext& session, RelationDescriptor& relation);
 Task<> change_table_storage(SessionContext& session, const RelationDescriptor& table,
                             RelationChange change);
 Task<> create_on_shards(SessionContext& session, const RelationDescriptor& relation);
-// With another `final_version` than 0, the table's rows are kept under that version.
-Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation,
-                        uint64_t final_version = 0);
+Task<> drop_from_shards(SessionContext& session, const RelationDescriptor& relation);
 // Throws 0A000, naming `action`, if the transaction's snapshot could miss rows of `table`.
 void require_latest_rows(const SessionContext& session, const RelationDescriptor& table,
                          std::string_view action);
@@ -64,44 +62,13 @@ Task<> invalidate_table_plans(SessionContext& session, DescriptorPtr table);
 
 // By column index, SQL expressions over the old row.
 using ColumnValues = std::map<uint32_t, std::string>;
-struct RowCopyOptions {
-  // The rows keep the keys under which they are stored. The target has no primary key.
-  bool keeps_row_keys = false;
-  // The source's keys are unique only within a shard, so its id is appended to them.
-  bool qualifies_row_keys = false;
-  // Omits the rows whose primary key the target has. The source must have those columns.
-  bool skips_existing_keys = false;
-  // If not null, omits the rows that it lists: see rewrite_manifest.h.
-  DescriptorPtr manifest{};
-  // If not null, a manifest that lists all rows, and supplies their distribution values.
-  DescriptorPtr distribution_manifest{};
-  // Unless empty, the copy has only, or omits, the rows that are stored under these keys.
-  std::span<const std::string> selected_keys{};
-  std::span<const std::string> omitted_keys{};
-  // The only row consists of the plan's parameters, one for each column that is not dropped.
-  bool reads_parameters = false;
-};
 // Plans the insertion of all rows of `source` into `target`, without triggers and foreign keys.
+// With `keeps_row_keys`, neither has a primary key, and the rows keep their generated keys.
 Task<std::shared_ptr<const StatementPlan>> plan_row_copy(SessionContext& session,
                                                          RelationDescriptor source,
                                                          RelationDescriptor target,
                                                          const ColumnValues& new_values,
-                                                         const RowCopyOptions& options = {});
-// Like plan_definition_query, but `tables` have the column kRowKeyColumnName.
-Task<std::shared_ptr<const StatementPlan>> plan_keyed_query(SessionContext& session,
-                                                            std::string text,
-                                                            std::vector<DescriptorPtr> tables);
-// Plans a query of all columns of `relation`, followed by the key under which the row is stored.
-Task<std::shared_ptr<const StatementPlan>> plan_keyed_scan(SessionContext& session,
-                                                           RelationDescriptor relation);
-// `conversion` is an element of ColumnValues. A stored function counts as declared, and a stable
-// cast as immutable.
-Task<Volatility> find_conversion_volatility(SessionContext& session,
-                                            const RelationDescriptor& source,
-                                            const std::string& conversion);
-// Whether `conversion` calls a stored function that is not inlined.
-Task<bool> calls_stored_function(SessionContext& session, const RelationDescriptor& source,
-                                 const std::string& conversion);
+                                                         bool keeps_row_keys = false);
 // Replaces `table` by a new relation with the definition `changed` and the same rows, and returns
 // it. Columns that `table` lacks get their defaults. `action` is for errors.
 Task<DescriptorPtr> rewrite_table(SessionContext& session, DescriptorPtr table,

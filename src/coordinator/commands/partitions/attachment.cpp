@@ -11,7 +11,6 @@
 #include "coordinator/commands/ddl/object_lookup.h"
 #include "coordinator/commands/ddl/table_loader.h"
 #include "coordinator/commands/ddl/table_storage.h"
-#include "coordinator/commands/ddl/transferred_rows.h"
 #include "coordinator/commands/ddl/type_users.h"
 #include "coordinator/commands/partitions/partition_bounds.h"
 #include "coordinator/commands/partitions/partition_ddl.h"
@@ -265,13 +264,8 @@ Task<> attach_partition(SessionContext& session, DescriptorPtr parent,
   co_await session.catalog.delete_entry(*table);
   if (!numbering.is_identity()) co_await renumber_published_subsets(session, *table, numbering);
   co_await store_partition_tree(session, root, changed, std::move(tree));
-  if (has_rows) {
-    co_await copy_attached_rows(session, *table);
-    const DescriptorPtr stored_root = co_await lock_root_table(session, *root);
-    co_await retire_attached_table(session, *table, *stored_root);
-  } else {
-    co_await drop_from_shards(session, *table);
-  }
+  if (has_rows) co_await copy_attached_rows(session, *table);
+  co_await drop_from_shards(session, *table);
   if (!numbering.is_identity()) co_await renumber_key_copies(session, *table, changed);
   // A row type lists the ancestors of its table.
   DescriptorPtr partition = co_await session.catalog.lock_entry(get_oid_key(*table));
@@ -303,10 +297,7 @@ Task<> detach_partition(SessionContext& session, DescriptorPtr parent, const ast
   co_await bind_table_expressions(session, table);
   const ColumnValues values = numbering.is_identity() ? ColumnValues() : list_named_values(table);
   const auto plan = co_await plan_row_copy(session, *partition, table, values);
-  if (co_await load_new_table(session, table, plan) > 0) {
-    const DescriptorPtr root = co_await lock_root_table(session, *partition);
-    co_await record_detached_table(session, *root, table);
-  }
+  co_await load_new_table(session, table, plan);
   co_await drop_partition(session, partition);
   const DescriptorPtr detached = co_await session.catalog.insert_entry(std::move(table));
   co_await session.deferred_events.verify_table_keys(detached);

@@ -31,7 +31,7 @@ Task<std::set<int64_t>> list_aborted_ids(SessionContext& session, const Uncommit
   std::set<int64_t> ids;
   if (status != TransactionStatus::kAborted) co_return ids;
   const std::set<int64_t> current_ids = co_await list_sequence_ids(session);
-  // An abandonment can lose a commit on some shards only, and its repair can need the sequence.
+  // An abandonment can lose a commit on some shards only, so a table can still use the sequence.
   if (session.loop.cluster_view.get_map().abandonment_version != 0) co_return ids;
   for (const int64_t id : states.sequence_ids) {
     if (!current_ids.contains(id)) ids.insert(id);

@@ -2,7 +2,6 @@
 
 #include "catalog/table_indexes.h"
 #include "coordinator/commands/ddl/retired_relations.h"
-#include "coordinator/commands/ddl/rewrite_log.h"
 #include "coordinator/commands/indexes/index_upgrade.h"
 #include "coordinator/commands/indexes/index_verification.h"
 #include "coordinator/state/session_context.h"
@@ -62,7 +61,7 @@ Task<bool> try_prefetch_databases(LoopContext& loop, uint64_t generation,
             loop.catalog_plans.select_legacy_databases, {})) {
       if ((co_await read_catalog_rows(session, 0)).empty()) co_return true;
     }
-    if (!(co_await list_catalog_rewrites(session)).empty()) start_retired_relation_removal(loop);
+    co_await start_retired_relation_removal(session);
     const std::vector<DescriptorPtr> databases = co_await session.catalog.list_entries(0);
     for (const DescriptorPtr& database : databases)
       co_await prefetch_database(session, database->oid, generation, upgraded_ids);

@@ -582,6 +582,11 @@ void CatalogStore::record_change(const RelationDescriptor& entry, const Descript
   if (entry.kind == RelationKind::kRoutine)
     changes_.set_entry(make_overload_key(entry.database_oid, entry.get_qualified_name()), nullptr);
   if (is_temporary_name(get_name_key(entry))) temporary_oids_.insert(entry.oid);
+  if (entry.persistence != RelationPersistence::kTemporary && entry.kind != RelationKind::kIndex &&
+      !(entry.kind == RelationKind::kSchema && is_temporary_schema(entry.name))) {
+    transaction_.get_distributed_transaction().record_schema_change(
+        entry.schema.empty() ? entry.name : fmt::format("{}.{}", entry.schema, entry.name));
+  }
 }
 
 void CatalogStore::record_name_changes(const RelationDescriptor* old_entry,

@@ -15,8 +15,6 @@ struct NameScope {
   // The role's privileges select the schemas, and its name replaces "$user".
   uint32_t role_oid = 0;
   std::string role_name;
-  // Unique for each SessionCatalog::set_routine_log, because an earlier plan would bypass the log.
-  uint64_t routine_log_id = 0;
 
   auto operator<=>(const NameScope&) const = default;
 };
@@ -29,7 +27,6 @@ class NameScopeRegistry {
     if (ids_.size() == kMaxScopeCount) ids_.clear();
     return ids_.try_emplace(scope, ++last_id_).first->second;
   }
-  uint64_t allocate_id() { return ++last_id_; }
 
  private:
   static constexpr size_t kMaxScopeCount = 4096;

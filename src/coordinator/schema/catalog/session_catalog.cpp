@@ -135,9 +135,8 @@ uint64_t SessionCatalog::get_scope_id() const {
   const RoleIdentity& role = settings_.get_current_role();
   if (scope_.database_oid != database_oid_ || scope_.temporary_schema_id != temporary_schema_id_ ||
       scope_.search_path != search_path || scope_.role_oid != role.oid ||
-      scope_.role_name != role.name || scope_.routine_log_id != routine_log_id_) {
-    scope_ = {database_oid_, temporary_schema_id_, search_path, role.oid,
-              role.name,     routine_log_id_};
+      scope_.role_name != role.name) {
+    scope_ = {database_oid_, temporary_schema_id_, search_path, role.oid, role.name};
     scope_id_ = get_loop().catalog_state.name_scopes.intern_scope(scope_);
   }
   return scope_id_;
@@ -380,8 +379,6 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_tables(std::span<const ast
       const ast::TableName element_name{name.schema, name.name.substr(1), name.position, true};
       descriptor = co_await find_type(element_name, source);
     }
-    if (routine_log_ != nullptr && descriptor && descriptor->kind == RelationKind::kType)
-      routine_log_->try_emplace(descriptor->oid, descriptor);
     if (descriptor && visited_oids.insert(descriptor->oid).second)
       descriptors.push_back(std::move(descriptor));
   }
@@ -427,19 +424,6 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableN
                                                                Source source) {
   ++unchecked_lookup_count_;
   std::vector<DescriptorPtr> routines;
-  for (const auto& [oid, routine] : recorded_routines_) {
-    const bool has_schema =
-        name.schema.empty() ? std::ranges::count(get_search_path(), routine->schema) > 0
-        : name.schema == kTemporarySchemaAlias ? is_temporary_schema(routine->schema)
-                                               : name.schema == routine->schema;
-    if (has_schema && routine->name == name.name) routines.push_back(routine);
-  }
-  if (!routines.empty()) {
-    std::ranges::sort(routines, {}, [this](const DescriptorPtr& routine) {
-      return std::pair(std::ranges::find(get_search_path(), routine->schema), routine->oid);
-    });
-    co_return routines;
-  }
   if (const std::string& own_schema = get_temporary_schema().name;
       is_temporary_schema(name.schema) && name.schema != own_schema) {
     if (name.schema != kTemporarySchemaAlias || own_schema.empty()) co_return routines;
@@ -458,18 +442,11 @@ Task<std::vector<DescriptorPtr>> SessionCatalog::find_routines(const ast::TableN
     if (co_await access_.has_schema_privilege(schema, kUsagePrivilege))
       std::ranges::move(overloads, std::back_inserter(routines));
   }
-  if (routine_log_ != nullptr) {
-    for (const DescriptorPtr& routine : routines) routine_log_->try_emplace(routine->oid, routine);
-  }
   co_return routines;
 }
 
 Task<DescriptorPtr> SessionCatalog::find_routine(uint32_t oid) {
-  if (const auto recorded = recorded_routines_.find(oid); recorded != recorded_routines_.end())
-    co_return recorded->second;
-  DescriptorPtr routine = co_await find_object(oid);
-  if (routine && routine_log_ != nullptr) routine_log_->try_emplace(oid, routine);
-  co_return routine;
+  co_return co_await find_object(oid);
 }
 
 Task<DescriptorPtr> SessionCatalog::lock_routine(
@@ -535,20 +512,6 @@ Task<> SessionCatalog::lock_definition_types(std::span<const ast::TableName> nam
     const std::vector<DescriptorPtr> types = co_await find_tables({&name, 1}, Source::kCatalog);
     for (const DescriptorPtr& entry : types)
       definition_types_.push_back(co_await lock_entry(get_oid_key(*entry), EntryLock::kReference));
-  }
-}
-
-SessionCatalog::EntryMap* SessionCatalog::set_routine_log(EntryMap* log) {
-  routine_log_id_ = log == nullptr ? 0 : get_loop().catalog_state.name_scopes.allocate_id();
-  return std::exchange(routine_log_, log);
-}
-
-void SessionCatalog::set_recorded_entries(const EntryMap& entries) {
-  definition_types_.clear();
-  recorded_routines_.clear();
-  for (const auto& [oid, entry] : entries) {
-    definition_types_.push_back(entry);
-    if (entry->kind == RelationKind::kRoutine) recorded_routines_[oid] = entry;
   }
 }
 

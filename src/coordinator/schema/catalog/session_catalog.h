@@ -18,8 +18,6 @@ class SessionAccess;
 class SessionCatalog : public CatalogStore {
  public:
   using Stamp = std::array<uint64_t, 3>;
-  // By OID.
-  using EntryMap = std::map<uint32_t, DescriptorPtr>;
 
   // Spans one command. A name that the command has locked, or has tried to lock, keeps its meaning,
   // so the command changes exactly the objects for which it was authorized.
@@ -72,10 +70,9 @@ class SessionCatalog : public CatalogStore {
   // Identifies the session's NameScope within its event loop.
   [[nodiscard]] uint64_t get_scope_id() const;
   // While the result does not change, this session's names resolve to the same tables. Returns 0 if
-  // the transaction has changed the catalog, cannot trust the caches after a lock wait, or replaces
-  // routines.
+  // the transaction has changed the catalog, or cannot trust the caches after a lock wait.
   [[nodiscard]] uint64_t get_generation() const {
-    if (has_changes() || get_table_locks().has_waited() || !recorded_routines_.empty()) return 0;
+    if (has_changes() || get_table_locks().has_waited()) return 0;
     const std::pair inputs(get_loop().descriptor_cache.get_generation(), get_scope_id());
     if (std::exchange(generation_inputs_, inputs) != inputs) ++generation_;
     return generation_;
@@ -136,11 +133,6 @@ class SessionCatalog : public CatalogStore {
   Task<std::vector<DescriptorPtr>> find_routines(const ast::TableName& name, Source source);
   // Like find_object, for a routine.
   Task<DescriptorPtr> find_routine(uint32_t oid);
-  // Unless `log` is null, those two add their results to it. Returns the previous log.
-  EntryMap* set_routine_log(EntryMap* log);
-  // For the replay of a rewrite. Its types and routines become those of get_definition_types, and
-  // the routines hide the catalog's of the same name or OID.
-  void set_recorded_entries(const EntryMap& entries);
 
   // Appends the relations that the views among `descriptors` use, transitively.
   Task<> add_view_sources(std::vector<DescriptorPtr>& descriptors, Source source);
@@ -198,9 +190,6 @@ class SessionCatalog : public CatalogStore {
   uint64_t temporary_schema_id_ = 0;
   uint64_t unchecked_lookup_count_ = 0;
   std::vector<DescriptorPtr> definition_types_;
-  EntryMap* routine_log_ = nullptr;
-  uint64_t routine_log_id_ = 0;
-  EntryMap recorded_routines_;
   // The last results of get_scope_id and get_generation, and their inputs.
   mutable NameScope scope_;
   mutable uint64_t scope_id_ = 0;

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "coordinator/commands/ddl/rewrite_log.h"
+#include "coordinator/commands/ddl/lost_tables.h"
 #include "coordinator/routines/advisory_locks.h"
 #include "coordinator/schema/locks/lock_announcements.h"
 #include "coordinator/schema/locks/queued_lock_request.h"
@@ -41,7 +41,7 @@ SqlError make_table_lock_error(const RelationDescriptor& table) {
 
 bool AccessShareLocks::try_lock_tables(std::span<const DescriptorPtr> tables) {
   return std::ranges::all_of(tables, [this](const DescriptorPtr& table) {
-    return !can_be_replaced(*table) && try_lock_table(*table);
+    return !needs_loss_check(*table) && try_lock_table(*table);
   });
 }
 
@@ -56,13 +56,7 @@ Task<> AccessShareLocks::lock_table(const RelationDescriptor& table, LockWaitPol
 Task<bool> AccessShareLocks::request_lock(const RelationDescriptor& table,
                                           LockWaitPolicy wait_policy) {
   co_await fetch_lock_announcements(loop_, transaction_);
-  if (can_be_replaced(table)) {
-    if (co_await is_awaiting_replay(loop_, transaction_, table)) {
-      throw SqlError(SqlState::kSerializationFailure,
-                     R"(table "{}" has not been repaired since a worker was abandoned)",
-                     table.name);
-    }
-  }
+  if (needs_loss_check(table)) co_await reject_lost_table(loop_, transaction_, table);
   const uint32_t table_oid = table.get_root_oid();
   const bool waits = wait_policy == LockWaitPolicy::kWait;
   while (!try_lock_table(table)) {
@@ -223,15 +217,8 @@ Task<> AccessShareLocks::transfer_lock(uint32_t table_oid, Duration lock_timeout
   if (!*holder) *holder = std::move(new_holder);
 }
 
-bool AccessShareLocks::can_be_replaced(const RelationDescriptor& table) const {
-  const ClusterMap& map = loop_.cluster_view.get_map();
-  if (map.abandonment_version == 0 || allows_replaced_tables_ || is_dropping_tables_ ||
-      table.kind != RelationKind::kTable || table.id < kFirstUserRelationId)
-    return false;
-  const RecoveryState& state = loop_.recovery_state;
-  // Only the catalog's shard can have returned the definition from before a rewrite.
-  return state.lost_source_ids.contains(table.id) ||
-         (state.listed_abandonment_version != map.abandonment_version && has_live_majority(map, 0));
+bool AccessShareLocks::needs_loss_check(const RelationDescriptor& table) const {
+  return !is_dropping_tables_ && can_be_lost(loop_, table);
 }
 
 bool AccessShareLocks::try_lock_table(const RelationDescriptor& table) {

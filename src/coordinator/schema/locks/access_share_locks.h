@@ -88,10 +88,8 @@ class AccessShareLocks {
   void record_new_table(uint32_t table_oid) { new_table_oids_.insert(table_oid); }
   void clear_new_tables() { new_table_oids_.clear(); }
 
-  // For the repair of tables. Other sessions get 40001 for a result of list_lost_source_ids,
-  // because the repair discards what they would write to it.
-  void allow_replaced_tables() { allows_replaced_tables_ = true; }
-  // The same for a command that passes all tables which it locks to discard_pending_replay.
+  // Other commands get 55000 for a lost table (lost_tables.h). This one passes all tables that it
+  // locks to replace_lost_table.
   void set_dropping_tables(bool is_dropping) { is_dropping_tables_ = is_dropping; }
 
   // Runs beside the session's statements. After its first suspension it can outlive this object.
@@ -136,7 +134,7 @@ class AccessShareLocks {
     LockModes shard_modes = 0;
   };
 
-  [[nodiscard]] bool can_be_replaced(const RelationDescriptor& table) const;
+  [[nodiscard]] bool needs_loss_check(const RelationDescriptor& table) const;
   bool try_lock_table(const RelationDescriptor& table);
   void set_revocation_count(TableLock& lock, uint32_t revocation_count);
   TableLock* find_lock(uint32_t table_oid);
@@ -156,7 +154,6 @@ class AccessShareLocks {
   std::map<uint32_t, AnnouncementResult> announcement_results_;
   TransactionId announcing_id_ = 0;
   bool overtakes_ = false;
-  bool allows_replaced_tables_ = false;
   bool is_dropping_tables_ = false;
   TimePoint min_read_time_ = TimePoint::min();
   uint64_t wait_count_ = 0;

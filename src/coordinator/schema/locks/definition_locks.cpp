@@ -128,7 +128,7 @@ bool can_drop_tables(const ast::Statement& statement) {
   const auto* drop = find_change<ast::DropStatement>(statement);
   if (drop == nullptr) return false;
   const ast::ObjectKind kind = drop->objects.front().kind;
-  return kind == kTable || kind == kSchema || kind == kDatabase;
+  return kind == kTable || kind == kMaterializedView || kind == kSchema || kind == kDatabase;
 }
 
 Task<> lock_owned_tables(SessionContext& session, const ast::Statement& statement) {

@@ -21,8 +21,7 @@ SqlError make_dependency_error(ShardId shard_id, std::string_view reason) {
 
 bool drops_relation(ShardTransaction& transaction, RelationId relation_id) {
   const auto* lock = transaction.locks.find_relation_lock(relation_id);
-  return lock != nullptr &&
-         (lock->new_version == 0 || lock->new_version == kRetiredRelationVersion);
+  return lock != nullptr && lock->new_version == 0;
 }
 
 // Returns true if `writer` has an uncommitted change in `reads`.

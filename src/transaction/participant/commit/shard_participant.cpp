@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "transaction/participant/bulk/entry_compression.h"
+#include "transaction/participant/commit/replica_barrier.h"
 #include "transaction/participant/early_release/provisional_versions.h"
 #include "transaction/participant/state/row_write_codec.h"
 #include "transaction/real_time_order.h"
@@ -64,6 +65,7 @@ std::string encode_chunk(const ShardTransaction& transaction, size_t& row_index,
   if (row_index == transaction.locks.rows.size()) {
     if (transaction.spill)
       transaction.spill->undone_levels.save_levels(*write_set.mutable_undone_levels());
+    for (const std::string& name : transaction.changed_objects) write_set.add_changed_objects(name);
     for (const auto& held : transaction.locks.relations) {
       proto::RelationLock& lock = *write_set.add_relations();
       lock.set_relation_id(held.relation_id);
@@ -150,6 +152,8 @@ void ShardParticipant::restore_prepared(TransactionId id,
     TESSERA_CHECK(write_set.ParseFromString(bytes), "malformed write set on shard {}", shard_id_);
     transaction.reads.is_validated |= write_set.has_read_ranges();
     transaction.requests.has_speculative_locks |= write_set.has_speculative_locks();
+    transaction.changed_objects.assign(write_set.changed_objects().begin(),
+                                       write_set.changed_objects().end());
     if (write_set.spill_id() != 0) {
       transaction.spill = std::make_unique<TransactionSpill>(TransactionSpill{
           .id = write_set.spill_id(), .undone_levels = UndoneLevels(write_set.undone_levels())});
@@ -447,11 +451,15 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
 
   size_t row_index = 0;
   std::string write_set = encode_chunk(*transaction, row_index, environment_.write_set_buffer);
-  const bool is_chunked = row_index < transaction->locks.rows.size();
+  // The decision of a schema change has no writes, so that it reveals nothing by itself.
+  const bool is_schema_change = !transaction->changed_objects.empty();
+  const bool is_chunked = is_schema_change || row_index < transaction->locks.rows.size();
   if (is_chunked) {
     write_set.clear();
     co_await log_prepare(*transaction);
   }
+  if (is_schema_change)
+    co_await environment_.replica_barrier->wait_for_home_vote(*this, *transaction);
   check_commit_barrier(*transaction);
 
   const Timestamp commit_timestamp = environment_.clock.generate_timestamp();
@@ -467,9 +475,13 @@ Task<Timestamp> ShardParticipant::commit_transaction(TransactionId id, bool must
           append_entry(proto::ShardEntry::COMMIT, id, commit_timestamp, std::move(write_set)))) {
     throw make_lost_entry_error(shard_id_);
   }
+  if (is_schema_change &&
+      !co_await environment_.replica_barrier->wait_for_decision(*this, *transaction)) {
+    throw make_lost_entry_error(shard_id_);
+  }
   if (is_stopped_) co_return commit_timestamp;
   if (is_chunked) {
-    start_applying(*transaction, TransactionOutcome::make_commit(commit_timestamp));
+    apply_commit(*transaction, TransactionOutcome::make_commit(commit_timestamp));
   } else {
     end_transaction(*transaction, TransactionOutcome::make_commit(commit_timestamp));
   }
@@ -497,6 +509,10 @@ void ShardParticipant::finish_transaction(ShardTransaction& transaction,
                                           TransactionOutcome outcome) {
   if (!outcome.is_commit()) return abort_transaction(transaction);
   if (!transaction.commit.is_prepared() || has_restored_predecessor(transaction)) return;
+  apply_commit(transaction, outcome);
+}
+
+void ShardParticipant::apply_commit(ShardTransaction& transaction, TransactionOutcome outcome) {
   if (transaction.commit.get_chunk_count() > 1 || transaction.writes.has_increments() ||
       transaction.spill) {
     return start_applying(transaction, outcome);

@@ -75,6 +75,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   WaitQueue& get_drain_queue() { return drain_started_; }
   bool has_disk_space(DiskWriteKind kind) { return replica_.has_disk_space(kind); }
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  Replica& get_replica() { return replica_; }
   Duration get_write_delay() { return replica_.get_write_delay(); }
   Duration reserve_write_slot() { return replica_.reserve_write_slot(); }
 
@@ -215,11 +216,15 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   LogIndex append_entry(proto::ShardEntry::Kind kind, TransactionId id, Timestamp timestamp,
                         std::string write_set = {}, bool has_increments = false,
                         const proto::CommitVote* vote = nullptr);
+  // Returns whether a lookup may reveal the applied outcome of `id`: see ReplicaBarrier.
+  Task<bool> can_reveal_outcome(TransactionId id);
   // Throws 40001 if it aborts the transaction.
   void check_commit_barrier(ShardTransaction& transaction);
   // Returns the timestamp of the last entry, which carries `vote`.
   Task<Timestamp> log_prepare(ShardTransaction& transaction,
                               const proto::CommitVote* vote = nullptr);
+  // Logs the second phase of a prepared transaction that has committed, and ends it.
+  void apply_commit(ShardTransaction& transaction, TransactionOutcome outcome);
   // Ends the transaction once the entries of `outcome` have been applied.
   void start_applying(ShardTransaction& transaction, TransactionOutcome outcome);
   // For a transaction with increments or a spill.

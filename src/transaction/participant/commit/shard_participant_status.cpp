@@ -3,10 +3,14 @@
 #include <algorithm>
 
 #include "transaction/parallel_commit.h"
+#include "transaction/participant/commit/replica_barrier.h"
 #include "transaction/participant/commit/shard_participant.h"
 
 namespace tessera {
 namespace {
+
+// The lookups of one request share a response, and the caller repeats an unavailable one.
+constexpr Duration kDecisionReplicationTimeout = 1s;
 
 proto::TransactionStatus make_status(proto::TransactionStatus::Code code,
                                      Timestamp commit_timestamp = 0) {
@@ -18,8 +22,18 @@ proto::TransactionStatus make_status(proto::TransactionStatus::Code code,
 
 }  // namespace
 
+Task<bool> ShardParticipant::can_reveal_outcome(TransactionId id) {
+  // A stopped primary has an empty lock table.
+  if (is_stopped_) co_return false;
+  const ShardTransactionPointer transaction = locks_.find_transaction(id);
+  if (!transaction || transaction->changed_objects.empty()) co_return true;
+  co_return co_await environment_.replica_barrier->wait_for_decision(*this, *transaction,
+                                                                     kDecisionReplicationTimeout);
+}
+
 Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(TransactionId id,
-                                                                     bool force_abort, Timestamp bound) {
+                                                                     bool force_abort,
+                                                                     Timestamp bound) {
   const auto self = shared_from_this();
   // The second pass runs once the commit barrier is applied, and with it any earlier COMMIT or
   // vote. An expired id needs one too: its EXPIRE entry can precede such an entry.
@@ -41,6 +55,7 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
     };
     if (!is_in_progress()) {
       if (const auto timestamp = co_await state_.get_decisions().find_commit(id)) {
+        if (!co_await can_reveal_outcome(id)) break;
         co_return make_status(proto::TransactionStatus::COMMITTED, *timestamp);
       }
       if (is_stopped_) break;
@@ -53,6 +68,8 @@ Task<proto::TransactionStatus> ShardParticipant::resolve_transaction(Transaction
       continue;
     }
     if (had_barrier) {
+      // A former primary can have a COMMIT entry, which would be valid after an abandonment.
+      if (!co_await can_reveal_outcome(id)) break;
       if (const auto transaction = locks_.find_transaction(id)) abort_transaction(*transaction);
       co_return make_status(state_.get_decisions().is_expired(id) ||
                                     state_.get_decisions().is_lost(id)
@@ -80,6 +97,7 @@ Task<Timestamp> ShardParticipant::find_prepare_watermark() {
     if (transaction->commit.is_undecided())
       watermark = std::min(watermark, transaction->commit.get_timestamp());
   }
+  co_await environment_.replica_barrier->wait_for_second_phase(*this);
   co_return watermark;
 }
 

@@ -12,11 +12,12 @@ constexpr uint32_t kShardStateFormatVersion = 1;
 
 }  // namespace
 
-void ShardState::apply_entry(std::string_view payload) {
+void ShardState::apply_entry(LogIndex index, std::string_view payload) {
   proto::ShardEntry& entry = environment_.entry_buffer;
   TESSERA_CHECK(entry.ParseFromArray(payload.data(), static_cast<int>(payload.size())),
                 "malformed log entry on shard {}", shard_id_);
-  if (entry.kind() == proto::ShardEntry::COMPRESSED) return apply_entry(decompress_entry(entry));
+  if (entry.kind() == proto::ShardEntry::COMPRESSED)
+    return apply_entry(index, decompress_entry(entry));
   const TransactionId id = entry.transaction_id();
   // A SPILL entry changes no table, so its writer can still skip rereading the rows that it locks.
   if (entry.kind() != proto::ShardEntry::SPILL) observe_timestamp(entry.timestamp());
@@ -29,13 +30,13 @@ void ShardState::apply_entry(std::string_view payload) {
   switch (entry.kind()) {
     case proto::ShardEntry::COMMIT:
       decisions_.record_commit({id, entry.timestamp()});
-      apply_write_set(entry.write_set(), id, entry.timestamp());
+      apply_write_set(parse_write_set(entry.write_set()), id, entry.timestamp());
       break;
     case proto::ShardEntry::PREPARE:
       apply_prepare(entry);
       break;
     case proto::ShardEntry::COMMIT_PREPARED:
-      apply_commit_prepared(id, entry.timestamp());
+      apply_commit_prepared(index, id, entry.timestamp());
       break;
     case proto::ShardEntry::ABORT_PREPARED:
       if (entry.has_increments()) abort_increments(id);
@@ -45,6 +46,7 @@ void ShardState::apply_entry(std::string_view payload) {
       decisions_.record_commit_barrier(id);
       break;
     case proto::ShardEntry::EXPIRE:
+      if (entry.replicated_schema_index() == schema_commit_.log_index) schema_commit_ = {};
       for (const TransactionId batch_id : entry.expired_batch_ids())
         decisions_.expire_batch(batch_id);
       for (const TransactionId last_id : entry.expired_barrier_ids())
@@ -136,16 +138,23 @@ void ShardState::abort_increments(TransactionId id) {
   }
 }
 
-void ShardState::apply_commit_prepared(TransactionId id, Timestamp commit_timestamp) {
+void ShardState::apply_oldest_chunk(PreparedTransaction& prepared, TransactionId id,
+                                    Timestamp commit_timestamp) {
+  const proto::WriteSet& write_set = parse_write_set(prepared.write_sets.front());
+  if (!write_set.changed_objects().empty()) prepared.changed_object = write_set.changed_objects(0);
+  apply_write_set(write_set, id, commit_timestamp);
+}
+
+void ShardState::apply_commit_prepared(LogIndex index, TransactionId id,
+                                       Timestamp commit_timestamp) {
   const auto found = prepared_transactions_.find(id);
   TESSERA_CHECK(found != prepared_transactions_.end(), "transaction {} is not prepared on shard {}",
                 id, shard_id_);
   PreparedTransaction& prepared = found->second;
-  if (!prepared.is_applied_early) {
-    apply_write_set(prepared.write_sets.front(), id, commit_timestamp);
-  }
+  if (!prepared.is_applied_early) apply_oldest_chunk(prepared, id, commit_timestamp);
   prepared.write_sets.erase(prepared.write_sets.begin());
   if (!prepared.write_sets.empty()) return;
+  if (!prepared.changed_object.empty()) schema_commit_ = {index, prepared.changed_object};
   // The home shard of a parallel commit can still ask for this shard's vote.
   if (prepared.vote_timestamp != 0) decisions_.record_commit({id, commit_timestamp});
   remove_prepared(id, TransactionOutcome::make_commit(commit_timestamp));
@@ -177,7 +186,7 @@ const ShardState::PreparedTransaction* ShardState::find_vote(TransactionId id) c
 void ShardState::apply_commit_early(TransactionId id, Timestamp commit_timestamp) {
   PreparedTransaction& prepared = prepared_transactions_.at(id);
   observe_timestamp(commit_timestamp);
-  apply_write_set(prepared.write_sets.front(), id, commit_timestamp);
+  apply_oldest_chunk(prepared, id, commit_timestamp);
   prepared.is_applied_early = true;
 }
 
@@ -187,9 +196,8 @@ const proto::WriteSet& ShardState::parse_write_set(const std::string& bytes) {
   return write_set;
 }
 
-void ShardState::apply_write_set(const std::string& bytes, TransactionId id,
+void ShardState::apply_write_set(const proto::WriteSet& write_set, TransactionId id,
                                  Timestamp commit_timestamp) {
-  const proto::WriteSet& write_set = parse_write_set(bytes);
   for (const proto::RowWrite& row : write_set.rows()) {
     if (row.is_lock_only()) continue;
     if (row.has_increment()) {
@@ -234,6 +242,8 @@ std::string ShardState::save_state() const {
   state.set_format_version(kShardStateFormatVersion);
   state.set_max_timestamp(max_timestamp_);
   state.set_max_id_block(max_id_block_);
+  state.set_schema_commit_index(schema_commit_.log_index);
+  state.set_schema_commit_object(schema_commit_.object_name);
   id_ranges_.save_state(state);
   for (const auto& [relation_id, relation] : relations_) {
     auto& saved = *state.add_relations();
@@ -271,6 +281,7 @@ void ShardState::restore_state(std::string_view bytes) {
                 state.format_version(), kShardStateFormatVersion);
   observe_timestamp(state.max_timestamp());
   max_id_block_ = state.max_id_block();
+  schema_commit_ = {state.schema_commit_index(), state.schema_commit_object()};
   id_ranges_.restore_state(state);
   relations_.clear();
   for (const auto& saved : state.relations()) {

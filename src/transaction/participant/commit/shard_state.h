@@ -23,6 +23,8 @@
 
 namespace tessera {
 
+class ReplicaBarrier;
+
 // What the shards of one worker event loop share.
 struct ShardEnvironment {
   // A report of the horizon can precede that of the minimum clock timestamp.
@@ -58,6 +60,7 @@ struct ShardEnvironment {
   Timestamp max_shard_timestamp = 0;
   Timestamp max_start_timestamp = 0;
   ChangeRetention change_retention;
+  ReplicaBarrier* replica_barrier = nullptr;
 };
 
 // The state that every replica of a shard derives from its log: rows (in the store), relation
@@ -84,6 +87,15 @@ class ShardState {
     std::vector<TransactionId> predecessor_ids;
     // apply_commit_early has written the only remaining WriteSet. Not replicated.
     bool is_applied_early = false;
+    // The first of WriteSet.changed_objects, once that has been applied.
+    std::string changed_object{};
+  };
+
+  // The last entry that has committed a schema change, until all replicas are known to have it.
+  struct SchemaCommit {
+    // 0 if there is none.
+    LogIndex log_index = 0;
+    std::string object_name;
   };
 
   ShardState(ShardEnvironment& environment, ShardId shard_id)
@@ -93,7 +105,7 @@ class ShardState {
         increments_(environment.store, shard_id),
         spills_(environment.store, shard_id) {}
 
-  void apply_entry(std::string_view payload);
+  void apply_entry(LogIndex index, std::string_view payload);
   // Makes the writes of a prepared transaction with one WriteSet and no increments visible before
   // its COMMIT_PREPARED entry is applied. The commit must be final: the home shard's COMMIT
   // entry, or the commit vote of every shard, is durable. That makes these writes part of every
@@ -110,6 +122,7 @@ class ShardState {
     return unpublished_relations_;
   }
   [[nodiscard]] const DecisionLog& get_decisions() const { return decisions_; }
+  [[nodiscard]] const SchemaCommit& get_schema_commit() const { return schema_commit_; }
   [[nodiscard]] const RetentionClock& get_retention_clock() const { return retention_clock_; }
   [[nodiscard]] const IncrementMerger& get_increments() const { return increments_; }
   [[nodiscard]] const SpillSet& get_spills() const { return spills_; }
@@ -135,11 +148,14 @@ class ShardState {
   void apply_id_range(const proto::IdRangeRequest& range);
   // The result is valid until the next call.
   const proto::WriteSet& parse_write_set(const std::string& bytes);
-  void apply_write_set(const std::string& bytes, TransactionId id, Timestamp commit_timestamp);
+  void apply_write_set(const proto::WriteSet& write_set, TransactionId id,
+                       Timestamp commit_timestamp);
   void apply_prepare(const proto::ShardEntry& entry);
   void remove_prepared(TransactionId id, TransactionOutcome outcome);
   void abort_increments(TransactionId id);
-  void apply_commit_prepared(TransactionId id, Timestamp commit_timestamp);
+  void apply_oldest_chunk(PreparedTransaction& prepared, TransactionId id,
+                          Timestamp commit_timestamp);
+  void apply_commit_prepared(LogIndex index, TransactionId id, Timestamp commit_timestamp);
 
   ShardEnvironment& environment_;
   ShardId shard_id_;
@@ -153,6 +169,7 @@ class ShardState {
   absl::btree_multimap<TransactionId, TransactionId> successor_ids_;
   google::protobuf::RepeatedPtrField<proto::MigratedTransaction> migrated_transactions_;
   DecisionLog decisions_;
+  SchemaCommit schema_commit_;
   RetentionClock retention_clock_;
   IncrementMerger increments_;
   SpillSet spills_;

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "controller/state_change.h"
+
+// The controller's side of ReplicaBarrier: it records which replicas can lack a schema change.
+namespace tessera {
+
+// The SchemaLag of every worker in a StateChange, decoded for editing.
+class SchemaLagEditor {
+ public:
+  explicit SchemaLagEditor(StateChange& change);
+
+  // Returns an empty one for a worker that has none.
+  SchemaLag& open_lag(NodeId node_id) { return lags_[node_id]; }
+  void remove_shard(NodeId node_id, ShardId shard_id);
+  // Writes the edits to the node records.
+  void store_lags();
+
+ private:
+  StateChange& change_;
+  std::map<NodeId, SchemaLag> lags_;
+};
+
+// Applies the primaries' reports, and forgets the replicas that have caught up or have been
+// removed.
+void update_schema_lags(StateChange& change);
+
+// Adds the SchemaLag of `node`, from a map that the metadata store has lost, to `recorded`.
+void adopt_schema_lag(const proto::ClusterNodeRecord& node, proto::ClusterNodeRecord& recorded);
+
+}  // namespace tessera
