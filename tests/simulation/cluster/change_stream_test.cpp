@@ -262,15 +262,19 @@ TEST_F(ChangeStream, WriteIgnoresTheDefinitionNumbersOfACommitWithTheSameTimesta
   cluster_.raise_worker_clock(*first_.primary, 1h);
   run_statement(make_deposit(first_));
   for (int round = 0; round < kRoundCount; ++round) {
-    run_statement(
-        "BEGIN; ALTER PUBLICATION accounts DROP TABLE accounts;"
-        "ALTER PUBLICATION accounts ADD TABLE accounts;" +
-        make_insertion(1000 + round));
     // Two schema changes can have the same timestamp only if their home shards differ.
-    ASSERT_EQ(cluster_.run_query(writer, "BEGIN;" + make_insertion(3000 + round) +
-                                             "; COMMENT ON TABLE others IS 'text';" +
+    run_statement("BEGIN;" + make_deposit(first_) +
+                  "ALTER PUBLICATION accounts DROP TABLE accounts;"
+                  "ALTER PUBLICATION accounts ADD TABLE accounts;" +
+                  make_insertion(1000 + round));
+    ASSERT_EQ(cluster_.run_query(writer, "BEGIN;" + make_deposit(second_) +
+                                             "COMMENT ON TABLE others IS 'text';" +
                                              make_insertion(2000 + round)),
               "");
+    const Timestamp timestamp =
+        first_.primary->get_loop(0).get_wall_time() + Duration(2h + round * 1min).count();
+    for (SimulatedProcess* home : {first_.primary, second_.primary})
+      cluster_.raise_worker_clock(*home, Duration(timestamp - home->get_loop(0).get_wall_time()));
     const auto reply = ScenarioCluster::start_query(writer, "COMMIT");
     ASSERT_EQ(cluster_.run_query(client_, "COMMIT"), "");
     ASSERT_EQ(cluster_.wait_for_reply(reply), "");
