@@ -1,7 +1,7 @@
 """Compares the rate of inserts with a bigserial key and with a given one.
 
 An ordinary role runs the two alternately, as prepared autocommit statements. Each pair of runs has
-a new sequence, so the time in which its ranges grow is included.
+a new sequence. Without a warmup, its run includes the time in which the ranges grow.
 """
 
 import argparse
@@ -46,8 +46,11 @@ def compare_rates(cluster: NamespaceCluster, arguments: argparse.Namespace) -> N
     ratios = []
     for index in range(arguments.repeats):
         run_client(cluster, "psql", "-c", "SET client_min_messages = warning", "-c", TABLE)
-        rates = {name: measure_rate(cluster, SCRIPTS[name], arguments.clients, arguments.seconds)
-                 for name in sorted(SCRIPTS, reverse=index % 2 == 1)}
+        rates = {}
+        for name in sorted(SCRIPTS, reverse=index % 2 == 1):
+            if arguments.warmup_seconds:
+                measure_rate(cluster, SCRIPTS[name], arguments.clients, arguments.warmup_seconds)
+            rates[name] = measure_rate(cluster, SCRIPTS[name], arguments.clients, arguments.seconds)
         ratios.append(rates["serial"] / rates["given"])
         print(f"given {rates['given']:.0f}/s, serial {rates['serial']:.0f}/s: {ratios[-1]:.2f}",
               flush=True)
@@ -59,6 +62,7 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=64)
     parser.add_argument("--round-trip-ms", type=float, default=0, help="added between the nodes")
     parser.add_argument("--seconds", type=int, default=10, help="of each run")
+    parser.add_argument("--warmup-seconds", type=int, default=3)
     parser.add_argument("--repeats", type=int, default=4)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="tessera-serial-") as directory:

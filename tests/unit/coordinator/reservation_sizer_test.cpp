@@ -9,7 +9,7 @@ namespace {
 struct Consumer {
   // Returns the size of the reservation.
   int64_t consume_range(Duration value_interval, Duration reservation_duration) {
-    const int64_t size = sizer.choose_size(now);
+    const int64_t size = sizer.choose_size(now, /*session_count=*/1);
     sizer.record_end(now += reservation_duration);
     now += size * value_interval;
     return size;
@@ -27,6 +27,12 @@ TEST(ReservationSizer, ReservesSingleValuesAtALowRate) {
 TEST(ReservationSizer, ReservesSingleValuesInAShortBurst) {
   Consumer consumer;
   for (int index = 0; index < 32; ++index) ASSERT_EQ(consumer.consume_range(1ms, 200ms), 1);
+}
+
+TEST(ReservationSizer, ServesAllWaitingSessions) {
+  Consumer consumer;
+  EXPECT_EQ(consumer.sizer.choose_size(consumer.now, /*session_count=*/20), 20);
+  EXPECT_EQ(consumer.sizer.choose_size(consumer.now + 1ms, /*session_count=*/20), 40);
 }
 
 TEST(ReservationSizer, LimitsTheTimeSpentWaiting) {

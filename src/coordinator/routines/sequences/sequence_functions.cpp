@@ -114,7 +114,7 @@ int64_t compute_value(const Sequence& sequence, int64_t base, absl::int128 index
 
 int64_t choose_reservation_size(const SequenceDefinition& definition, SequenceRange& range,
                                 TimePoint now) {
-  const int64_t size = std::max(range.sizer.choose_size(now), range.waiter_count + 1);
+  const int64_t size = range.sizer.choose_size(now, range.waiter_count + 1);
   const absl::int128 limit =
       count_values_from(definition, get_cycle_start(definition)) / kMinReservationCount;
   return std::max(std::min(definition.cache_size, kMaxCacheSize),
