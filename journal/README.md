@@ -12,7 +12,8 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [commit-protocol](commit-protocol.md) | The decision lives on a home shard, and votes are logged in one parallel round. |
 | [snapshots-and-deadlocks](snapshots-and-deadlocks.md) | Snapshots come from the workers' clocks, and probes find deadlocks. |
 | [time-intervals](time-intervals.md) | Snapshots come from a clock while all workers hold a time lease. |
-| [confirmation-rounds](confirmation-rounds.md) | A current read or an uncommitted write waits for a round trip to a follower, which a loop's requests share. |
+| [confirmation-rounds](confirmation-rounds.md) | A current read or an uncommitted write waited for a round trip to a follower. Deleted. |
+| [commit-bounds](commit-bounds.md) | Commits follow a fresh round, the connection withholds unstable answers, and primaries run the rounds of releases. |
 | [timestamp-quorum](timestamp-quorum.md) | A majority of five members replicates the highest timestamp. No transaction uses it yet. |
 | [clocks](clocks.md) | Peers grant leases together with timestamp ceilings. |
 | [serializable](serializable.md) | SERIALIZABLE validates its reads at commit. |

@@ -1,5 +1,7 @@
 # Confirmation rounds
 
+**Deleted.** Ceilings and the timestamp quorum have replaced them: see [commit-bounds](commit-bounds.md).
+
 ## Problem
 
 A hypervisor can stop all clocks of a paused machine. A primary then resumes with a valid lease, after its successor has committed.

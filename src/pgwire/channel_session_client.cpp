@@ -96,6 +96,7 @@ void ChannelSessionClient::send_copy_in_response(WireFormat format, size_t colum
 }
 
 Task<std::optional<std::string_view>> ChannelSessionClient::read_copy_data() {
+  if (!channel_.is_gate_open()) co_await channel_.wait_for_gate();
   if (!output_.is_empty()) channel_.request_flush();
   while (true) {
     const FrontendMessage message = co_await channel_.read_message(max_message_size_);

@@ -140,8 +140,8 @@ void ExecutionService::end_locking_request(const Stream& stream, const SqlError*
     if (transaction->undo_log) transaction->progress.notify_all();
     // The coordinator does not count a redirected request.
     if (is_redirected && --transaction->requests.accepted_count > 0) continue;
-    // A statement that failed halfway must never commit. After a savepoint, the coordinator rolls it
-    // back or aborts.
+    // A statement that failed halfway must never commit. After a savepoint, the coordinator rolls
+    // it back or aborts.
     if (is_redirected || (has_partial_effect && context.request.locking().savepoint_id() == 0)) {
       if (!is_redirected) transaction->requests.failure = std::make_unique<SqlError>(*failure);
       target.primary->abort_transaction(*transaction);
@@ -268,7 +268,8 @@ Task<> ExecutionService::wait_for_caller(Stream& stream) {
 }
 
 void ExecutionService::send_batch(Stream& stream, const proto::ExecuteResponse& response) {
-  if (response.holds_hot_lock() || stream.execution.get_context().request.locking().holds_hot_lock())
+  if (response.holds_hot_lock() ||
+      stream.execution.get_context().request.locking().holds_hot_lock())
     rpc_node_.get_loop().expedite_next_message();
   rpc_node_.send_response(std::exchange(stream.caller, {}), response);
 }

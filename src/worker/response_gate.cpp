@@ -23,8 +23,8 @@ Timestamp ResponseGate::compute_revealed_timestamp(Timestamp limit) const {
   const ShardEnvironment& environment = context_.environment;
   Timestamp timestamp = 0;
   if (context_.has_deferred_targets()) {
-    timestamp = context_.have_shards_changed() ? limit
-                                               : std::min(limit, environment.max_shard_timestamp);
+    timestamp =
+        context_.have_shards_changed() ? limit : std::min(limit, environment.max_shard_timestamp);
     timestamp = std::max(timestamp, environment.max_start_timestamp);
   }
   for (const RequestTarget& target : context_.get_targets()) {

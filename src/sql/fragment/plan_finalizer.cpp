@@ -8,6 +8,7 @@
 #include "sql/fragment/fragment_codec.h"
 #include "sql/fragment/point_plan.h"
 #include "sql/plan/constant_operands.h"
+#include "sql/plan/escrow_update.h"
 #include "sql/plan/exclusion_arbiter.h"
 #include "sql/plan/plan_traversal.h"
 #include "sql/plan/reference_changes.h"
@@ -23,19 +24,10 @@ namespace {
 // See Fragment::is_keyed.
 bool is_keyed_tree(const PlanNode& node) {
   const auto* scan = std::get_if<ScanNode>(&node.operation);
-  if (scan == nullptr) {
-    return std::holds_alternative<InsertNode>(node.operation)
-               ? node.inputs.empty()
-               : node.inputs.size() == 1 && is_keyed_tree(*node.inputs[0]);
-  }
-  const auto has_one_value = [&](uint32_t column_index) {
-    return std::ranges::any_of(scan->restrictions, [&](const ColumnRestriction& restriction) {
-      return restriction.column_index == column_index && restriction.equal_values.size() == 1;
-    });
-  };
-  const auto& key_columns = scan->relation->primary_key;
-  return !scan->index && !scan->reads_input_keys && !key_columns.empty() &&
-         std::ranges::all_of(key_columns, has_one_value);
+  if (scan != nullptr) return selects_one_key(*scan);
+  return std::holds_alternative<InsertNode>(node.operation)
+             ? node.inputs.empty()
+             : node.inputs.size() == 1 && is_keyed_tree(*node.inputs[0]);
 }
 
 // Completes a StatementPlan from its definition.
@@ -299,7 +291,7 @@ class PlanFinalizer {
 
   void add_global_entry_fragment(const GlobalEntriesNode& node) {
     Fragment fragment = encode_fragment(*make_plan_node(node), node.relation);
-    fragment.writes_rows = node.takes_locks;
+    fragment.writes_rows = fragment.is_keyed = node.takes_locks;
     if (node.relation->id == last_nowait_relation_id_ ||
         std::ranges::count(nowait_relation_ids_, node.relation->id) > 0)
       limit_commit_waits(fragment);

@@ -370,7 +370,7 @@ struct Fragment {
   std::vector<uint32_t> subquery_indexes;
   bool takes_locks = false;
   bool writes_rows = false;
-  // It reads no row other than the one with a given primary key.
+  // It reads at most one row at a snapshot, and finds that by its primary key.
   bool is_keyed = false;
   // The indexes that it reads.
   std::vector<RelationId> index_ids;

@@ -177,12 +177,15 @@ std::optional<QuorumValues> RequestStream::find_bound() const {
   return round != 0 ? session_.order.find_bound(round) : std::nullopt;
 }
 
+bool RequestStream::is_keyed_read(const proto::ExecuteResponse& response) const {
+  return request_.is_keyed && snapshot_ == 0 && response.snapshot() != 0 && !response.has_written();
+}
+
 bool RequestStream::is_confirmed(const proto::ExecuteResponse& response) const {
   if (round_ == 0 || response.is_committed()) return true;
   const std::optional<QuorumValues> bound = find_bound();
-  const bool is_keyed_read =
-      request_.is_keyed && snapshot_ == 0 && response.snapshot() != 0 && !response.has_written();
-  return bound && bound->timestamp <= (is_keyed_read ? response.snapshot() : response.ceiling());
+  return bound &&
+         bound->timestamp <= (is_keyed_read(response) ? response.snapshot() : response.ceiling());
 }
 
 Task<bool> RequestStream::confirm_response(const Call& call,
@@ -190,8 +193,7 @@ Task<bool> RequestStream::confirm_response(const Call& call,
   co_await session_.wait_for_bound(round_);
   if (is_confirmed(response)) co_return true;
   // A later request that is in flight must not precede the repetition.
-  if (request_.is_keyed && snapshot_ == 0 && response.snapshot() != 0 && !response.has_written() &&
-      !response.has_more() && !call.has_received_batch &&
+  if (is_keyed_read(response) && !response.has_more() && !call.has_received_batch &&
       std::ranges::count_if(session_.streams, &RequestStream::is_locking_rows) ==
           (calls_.empty() ? 0 : 1)) {
     send_calls(call.list_inputs());

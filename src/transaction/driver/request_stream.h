@@ -78,10 +78,12 @@ class RequestStream final : public ShardStream {
   // Whether the request to `shard_id` can commit, if it has a fresh bound.
   [[nodiscard]] bool can_commit_on_shard(ShardId shard_id) const;
   [[nodiscard]] std::optional<QuorumValues> find_bound() const;
+  // Whether `response` has the result of a read at the worker's snapshot, rather than of a write.
+  [[nodiscard]] bool is_keyed_read(const proto::ExecuteResponse& response) const;
   // Returns whether `response` follows `round_` without further messages.
   [[nodiscard]] bool is_confirmed(const proto::ExecuteResponse& response) const;
-  // Waits for `round_`. Returns false after sending `call` again, because `response` has found no row
-  // at a snapshot below the bound.
+  // Waits for `round_`. Returns false after sending `call` again, because `response` has found no
+  // row at a snapshot below the bound.
   Task<bool> confirm_response(const Call& call, const proto::ExecuteResponse& response);
   // Throws 40001 unless the primaries of `call`, which have reported `ceiling`, reach the bound.
   Task<> confirm_primaries(const Call& call, Timestamp ceiling);
@@ -167,8 +169,8 @@ class RequestStream final : public ShardStream {
   bool can_commit_ = false;
   // The transaction's snapshot must be taken before the request is sent.
   bool needs_snapshot_ = false;
-  // For a request that takes or verifies locks, or is not at a snapshot for another reason: the round
-  // whose bound the primaries' ceilings must reach. Otherwise 0.
+  // For a request that takes or verifies locks, or is not at a snapshot for another reason: the
+  // round whose bound the primaries' ceilings must reach. Otherwise 0.
   RoundNumber round_ = 0;
   // The request must carry that bound.
   bool waits_for_bound_ = false;

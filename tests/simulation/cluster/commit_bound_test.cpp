@@ -91,10 +91,11 @@ class ReleaseBound : public CommitBound, public testing::WithParamInterface<cons
 
 TEST_P(ReleaseBound, WaitingWriteFollowsASnapshotBeforeTheRelease) {
   const std::string release = GetParam();
-  ASSERT_EQ(cluster_.run_query(other_writer_,
-                               fmt::format("BEGIN; {} SELECT id FROM accounts WHERE id = {} FOR UPDATE",
-                                           release.ends_with(" s") ? "SAVEPOINT s;" : "", first_.id)),
-            "0");
+  ASSERT_EQ(
+      cluster_.run_query(other_writer_,
+                         fmt::format("BEGIN; {} SELECT id FROM accounts WHERE id = {} FOR UPDATE",
+                                     release.ends_with(" s") ? "SAVEPOINT s;" : "", first_.id)),
+      "0");
   const Reply deposit = ScenarioCluster::start_query(writer_, make_deposit(first_));
   open_snapshot();
   ASSERT_FALSE(deposit->has_value());
@@ -109,7 +110,8 @@ TEST_P(ReleaseBound, WaitingWriteFollowsASnapshotBeforeTheRelease) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleaseBound,
-                         testing::Values("ROLLBACK", "ROLLBACK TO s", "COMMIT", "SELECT 1 / 0", ""));
+                         testing::Values("ROLLBACK", "ROLLBACK TO s", "COMMIT", "SELECT 1 / 0",
+                                         ""));
 
 TEST_F(CommitBound, AcknowledgedCommitIsStable) {
   cluster_.raise_worker_clock(*first_.primary, 1h);
@@ -122,9 +124,8 @@ TEST_F(CommitBound, AcknowledgedCommitIsStable) {
 }
 
 // The parameter reveals the deposit on account 0, which has the balance 1.
-class RevealedCommit
-    : public CommitBound,
-      public testing::WithParamInterface<std::pair<const char*, const char*>> {};
+class RevealedCommit : public CommitBound,
+                       public testing::WithParamInterface<std::pair<const char*, const char*>> {};
 
 TEST_P(RevealedCommit, IsInLaterSnapshotsAlthoughItsCoordinatorIsPaused) {
   const std::string id =
@@ -142,17 +143,18 @@ TEST_P(RevealedCommit, IsInLaterSnapshotsAlthoughItsCoordinatorIsPaused) {
 
 INSTANTIATE_TEST_SUITE_P(
     Answers, RevealedCommit,
-    testing::Values(
-        std::pair("SELECT balance FROM accounts WHERE id = 0", "1"),
-        std::pair("BEGIN; SELECT balance FROM accounts WHERE id = 0 FOR SHARE", "1"),
-        std::pair("UPDATE accounts SET balance = 1 / (balance - 1) WHERE id = 0", "error 22012"),
-        std::pair("SELECT txid_status({})", "committed")));
+    testing::Values(std::pair("SELECT balance FROM accounts WHERE id = 0", "1"),
+                    std::pair("BEGIN; SELECT balance FROM accounts WHERE id = 0 FOR SHARE", "1"),
+                    std::pair("UPDATE accounts SET balance = 1 / (balance - 1) WHERE id = 0",
+                              "error 22012"),
+                    std::pair("SELECT txid_status({})", "committed")));
 
 TEST_F(CommitBound, PredecessorOfAnEarlyReleaseIsInLaterSnapshots) {
   ASSERT_EQ(cluster_.run_query(writer_, "BEGIN;" + make_deposit(first_)), "");
   const Reply update = ScenarioCluster::start_query(reader_, "BEGIN;" + make_deposit(first_));
   simulator_.run_for(10ms);
-  cluster_.raise_worker_clock(*first_.primary, 1h);
+  // It is within the disk ceilings of the members, which would otherwise wait for their logs.
+  cluster_.raise_worker_clock(*first_.primary, 500ms);
   // The lease must cover the raised clock before the followers stop.
   ASSERT_EQ(cluster_.run_query(other_writer_, make_balance_query(first_)), "0");
   for (SimulatedProcess* follower : first_.followers) follower->set_delays({.log = 50ms});
@@ -164,7 +166,7 @@ TEST_F(CommitBound, PredecessorOfAnEarlyReleaseIsInLaterSnapshots) {
   EXPECT_EQ(read_total(), "1");
 }
 
-TEST_F(CommitBound, WriteThatFindsNoRowPrecedesALaterCommit) {
+TEST_F(CommitBound, WriteThatFindsNoRowIsRepeatedAtTheBound) {
   // Its bound is above the hint of coordinator 0, and within the ceiling of `first_.primary`.
   cluster_.raise_worker_clock(*second_.primary, 40ms);
   ASSERT_EQ(cluster_.run_query(reader_, make_deposit(second_)), "");
@@ -177,6 +179,46 @@ TEST_F(CommitBound, WriteThatFindsNoRowPrecedesALaterCommit) {
             "");
   EXPECT_EQ(request_count, 2);
   EXPECT_EQ(cluster_.run_query(writer_, "COMMIT"), "");
+}
+
+TEST_F(CommitBound, WriteBelowTheBoundAppliesOnce) {
+  for (const Duration offset : {Duration(40ms), Duration(1h)}) {
+    cluster_.raise_worker_clock(*second_.primary, offset);
+    ASSERT_EQ(cluster_.run_query(reader_, make_deposit(second_)), "");
+    EXPECT_EQ(cluster_.run_query(writer_, "BEGIN;" + make_deposit(first_)), "");
+    EXPECT_EQ(cluster_.run_query(writer_, "COMMIT"), "");
+  }
+  EXPECT_EQ(cluster_.run_query(reader_, make_balance_query(first_)), "2");
+}
+
+TEST(CommitRounds, OverlapTheRequestsOfATransaction) {
+  constexpr Duration kRoundTrip = 4ms;
+  ScenarioCluster cluster({.simulator = {.min_network_latency = kRoundTrip / 2,
+                                         .max_network_latency = kRoundTrip / 2,
+                                         .max_blocking_delay = 50us}});
+  const std::string first = make_deposit(cluster.accounts[0]);
+  const std::string second = make_deposit(cluster.find_remote_account(cluster.accounts[0]));
+  // A commit takes one round trip to its shards, and one for their replication.
+  const std::vector<std::pair<std::string, int>> texts_and_round_trip_counts = {
+      {first, 3},     {"BEGIN;" + first, 1}, {second, 1},
+      {"COMMIT", 3},  {first + second, 4},   {"BEGIN; INSERT INTO accounts VALUES (64, 0)", 1},
+      {"ROLLBACK", 1}};
+  SqlClient& client = open_client(cluster);
+  // The minimum omits the renewals of leases and caches.
+  std::vector<Duration> durations(texts_and_round_trip_counts.size(), Duration::max());
+  for (int count = 0; count < 10; ++count) {
+    for (size_t index = 0; index < durations.size(); ++index) {
+      const Duration start_time = cluster.simulator.get_elapsed_time();
+      ASSERT_EQ(cluster.run_query(client, texts_and_round_trip_counts[index].first), "");
+      durations[index] =
+          std::min(durations[index], cluster.simulator.get_elapsed_time() - start_time);
+      cluster.simulator.run_for(2 * kRoundTrip);
+    }
+  }
+  for (size_t index = 0; index < durations.size(); ++index) {
+    const auto& [text, round_trip_count] = texts_and_round_trip_counts[index];
+    EXPECT_EQ(durations[index] / kRoundTrip, round_trip_count) << text;
+  }
 }
 
 TEST_F(CommitBound, StatementsWithoutAMajorityFailAndReleaseTheirLocks) {
@@ -207,8 +249,12 @@ class FormerPrimary : public CommitBound, public testing::WithParamInterface<con
 TEST_P(FormerPrimary, AnswersNothingAfterItsSuccessorHasGrantedALock) {
   SimulatedProcess& former = *first_.primary;
   SimulatedProcess& stale_coordinator = cluster_.coordinators[0].process;
-  const std::string id = cluster_.run_query(
-      other_writer_, "BEGIN; SELECT txid_current() FROM accounts WHERE id = 0 FOR KEY SHARE");
+  const std::string lock = "BEGIN; SELECT id FROM accounts WHERE id = 0 FOR KEY SHARE";
+  ASSERT_EQ(cluster_.run_query(other_writer_, lock), "0");
+  const std::string id = cluster_.run_query(other_writer_, "SELECT txid_current()");
+  if (GetParam() == std::string_view("COMMIT")) {
+    ASSERT_EQ(cluster_.run_query(writer_, lock), "0");
+  }
   // The wall clocks do not reach the ceiling, and no client learns of it.
   cluster_.raise_worker_clock(former, 1h);
   ASSERT_EQ(cluster_.run_query(open_client(cluster_, 1), make_balance_query(first_)), "0");
@@ -242,7 +288,7 @@ INSTANTIATE_TEST_SUITE_P(
                     "BEGIN; UPDATE accounts SET balance = 1 WHERE id = 0",
                     "BEGIN; UPDATE accounts SET balance = 1 / balance WHERE id = 0",
                     "BEGIN; UPDATE accounts SET balance = 1 WHERE id IN (0, 0) AND note = ''",
-                    "SELECT txid_status({})"));
+                    "SELECT txid_status({})", "COMMIT"));
 
 }  // namespace
 }  // namespace tessera

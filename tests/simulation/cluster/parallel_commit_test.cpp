@@ -181,11 +181,8 @@ class ReleaseAfterReceipts : public DefaultRowLock {
   // With `locks_contended_row`, a response of the predecessor asks for the receipts.
   void release_lock(bool locks_contended_row = true) {
     const Reply update = start_and_settle(successor, "BEGIN;" + make_deposit(home));
-    // Either statement lets the followers confirm the primary for the successor's request too.
     if (locks_contended_row) {
       ASSERT_EQ(cluster.run_query(writer, make_deposit(home)), "");
-    } else {
-      ASSERT_EQ(cluster.run_query(observer, make_balance_query(home)), "0");
     }
     for (const Account* account : {&home, &participant}) {
       for (SimulatedProcess* follower : account->followers)
@@ -253,32 +250,6 @@ TEST_F(ReleaseAfterReceipts, PredecessorIsNotInProgress) {
   const std::string query = fmt::format("SELECT pg_xact_status('{}')", id);
   EXPECT_EQ(cluster.run_query(observer, query), "in progress");
   EXPECT_EQ(observe_release(query), "committed");
-}
-
-// A snapshot round that omits the home shard delays the participant's acknowledgements.
-TEST_F(ReleaseAfterReceipts, SuccessorWaitsForTheDelayOfEachReceipt) {
-  const Reply update = start_and_settle(successor, "BEGIN;" + make_deposit(home));
-  find_third_account().primary->set_delays({.network = 4ms});
-  for (int index = 0; index < 30; ++index)
-    ASSERT_EQ(*start_and_settle(observer, make_sum_query()), "0");
-  // The receipt without a delay arrives last.
-  cluster.simulator.block_link(coordinator, *home.primary);
-  const Reply sum = ScenarioCluster::start_query(observer, make_sum_query());
-  // The participant's followers confirm it for the snapshot in this time.
-  cluster.simulator.run_for(2ms);
-  for (SimulatedProcess* follower : participant.followers)
-    cluster.simulator.block_link(*participant.primary, *follower);
-  commit = ScenarioCluster::start_query(writer, "COMMIT");
-  cluster.simulator.run_for(2ms);
-  cluster.simulator.unblock_link(coordinator, *home.primary);
-  cluster.simulator.run_for(5ms);
-  EXPECT_EQ(*update, std::nullopt);
-  cluster.simulator.run_for(30ms);
-  EXPECT_EQ(*update, "");
-  EXPECT_EQ(*commit, std::nullopt);
-  finish_commit(/*is_committed=*/true);
-  EXPECT_EQ(cluster.wait_for_reply(sum), "0");
-  EXPECT_EQ(cluster.run_query(successor, "COMMIT"), "");
 }
 
 // Otherwise the successor's receipts would name a timestamp below that of its commit.

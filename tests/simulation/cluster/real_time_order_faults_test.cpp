@@ -10,6 +10,7 @@
 #include <span>
 
 #include "simulation/cluster/faulted_workload.h"
+#include "transaction/messages.pb.h"
 
 namespace tessera {
 namespace {
@@ -18,8 +19,13 @@ namespace {
 // snapshot. The other rows are counters, which writes increment.
 class RealTimeOrderWorkload final : public FaultedWorkload {
  public:
-  explicit RealTimeOrderWorkload(SimulatedCluster& cluster)
-      : FaultedWorkload(cluster, {}), processes_(cluster.list_processes()) {}
+  RealTimeOrderWorkload(SimulatedCluster& cluster, bool raises_worker_clocks)
+      : FaultedWorkload(cluster, {}), processes_(cluster.list_processes()) {
+    if (!raises_worker_clocks) return;
+    SimulatedProcess& sender = cluster.simulator.add_process("sender");
+    RpcServer& server = sender.own_object(create_rpc_server(sender, "", "tessera"));
+    sender.get_loop(0).spawn_task(raise_worker_clocks(cluster, server.get_node(0)));
+  }
 
   Task<> create_table(SqlClient& client) const override {
     co_await client.execute_with_retries(fmt::format(
@@ -49,6 +55,20 @@ class RealTimeOrderWorkload final : public FaultedWorkload {
 
   [[nodiscard]] int get_burst_length() const override { return 20; }
 
+  // Commits then get timestamps that no round has proposed, and hints fall below their bounds.
+  Task<> raise_worker_clocks(SimulatedCluster& cluster, RpcNode& node) {
+    for (Duration offset{};; offset += draw_below(20) * 1ms) {
+      co_await node.get_loop().sleep_for(draw_below(20) * 1ms);
+      if (get_running_client_count() == 0) continue;
+      SimulatedProcess& worker =
+          cluster.workers[draw_below(static_cast<int>(cluster.workers.size()))].process;
+      proto::PrepareRequest request;
+      request.set_min_timestamp(worker.get_loop(0).get_wall_time() + offset.count());
+      node.get_peer(worker.get_name() + ":1", draw_below(static_cast<int>(worker.get_loop_count())))
+          .start_call<proto::PrepareResponse>(request, 1s, [](const auto& /*result*/) {});
+    }
+  }
+
   Task<> run_operation(SqlClient& client) override {
     if (draw_below(50) == 0) {
       processes_[draw_below(static_cast<int>(processes_.size()))]->shift_wall_clock(
@@ -72,10 +92,10 @@ class RealTimeOrderWorkload final : public FaultedWorkload {
     const int first_id = draw_below(kRegisterCount);
     const int second_id = draw_below(3) == 0 ? draw_below(kRegisterCount) : first_id;
     results[first_id] = results[second_id] = number;
-    std::vector<std::string> statements{fmt::format(
-        "UPDATE registers SET value = greatest(value, {}) WHERE id {};", number,
-        first_id == second_id ? fmt::format("= {}", first_id)
-                              : fmt::format("IN ({}, {})", first_id, second_id))};
+    std::vector<std::string> statements{
+        fmt::format("UPDATE registers SET value = greatest(value, {}) WHERE id {};", number,
+                    first_id == second_id ? fmt::format("= {}", first_id)
+                                          : fmt::format("IN ({}, {})", first_id, second_id))};
     if (draw_below(3) == 0) {
       const int id = kRegisterCount + draw_below(kRowCount - kRegisterCount);
       results[id] = known_values_[id] + 1;
@@ -146,7 +166,9 @@ class RealTimeOrderWorkload final : public FaultedWorkload {
     if (is_in_block) co_await client.execute_query("COMMIT");
   }
 
-  void record_value(int id, size_t value) { known_values_[id] = std::max(known_values_[id], value); }
+  void record_value(int id, size_t value) {
+    known_values_[id] = std::max(known_values_[id], value);
+  }
 
   void check_inclusion(const Values& values, const Values& expected_values,
                        const std::string& event) {
@@ -167,8 +189,8 @@ class RealTimeOrderWorkload final : public FaultedWorkload {
 
 TEST(RealTimeOrderFaults, SnapshotsFollowRealTimeOrder) {
   expect_no_violations(
-      [](SimulatedCluster& cluster, std::mt19937_64& /*random*/) {
-        return std::make_unique<RealTimeOrderWorkload>(cluster);
+      [](SimulatedCluster& cluster, std::mt19937_64& random) {
+        return std::make_unique<RealTimeOrderWorkload>(cluster, random() % 2 == 0);
       },
       /*default_seed_count=*/12, "checked snapshot", {"move for request: done"});
 }

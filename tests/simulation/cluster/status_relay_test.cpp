@@ -1,5 +1,6 @@
 // A broken link between two workers leaves no transaction in doubt.
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/scenario_cluster.h"
@@ -20,7 +21,8 @@ void check_recovery_across_broken_link(const ClusterShape& shape) {
   SimulatedProcess& coordinator = cluster.coordinators[0].process;
   cluster.intercept_request<proto::FinishRequest>(
       [&] { cluster.simulator.isolate_process(coordinator); });
-  ASSERT_EQ(cluster.run_query(client, "COMMIT"), "");
+  // The isolation can precede the round that makes the commit timestamp stable.
+  ASSERT_THAT(cluster.run_query(client, "COMMIT"), testing::AnyOf("", "error 08007"));
   cluster.simulator.run_for(15s);
   EXPECT_EQ(cluster.run_query(open_client(cluster, 1), "SELECT sum(balance) FROM accounts"), "2");
 }

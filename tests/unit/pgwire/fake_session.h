@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <memory>
@@ -7,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "pgwire/output_gate.h"
 #include "pgwire/session.h"
 #include "runtime/runtime.h"
 #include "runtime/wait_queue.h"
@@ -21,6 +23,26 @@ struct SessionCounters {
   std::atomic<int> streamed_row_count = 0;
 };
 
+// Stays closed until `open_time`. A wait fails after kTimeout.
+class FakeGate final : public OutputGate {
+ public:
+  static constexpr Duration kTimeout = 200ms;
+
+  explicit FakeGate(EventLoop& loop) : loop_(loop) {}
+
+  [[nodiscard]] bool is_open() const override { return loop_.get_time() >= open_time; }
+  Task<> wait_until_open() override {
+    co_await loop_.sleep_for(std::min(open_time - loop_.get_time(), kTimeout));
+    if (!is_open()) throw SqlError(SqlState::kSerializationFailure, "the gate is closed");
+  }
+  void record_discarded_output() override { open_time = TimePoint::min(); }
+
+  TimePoint open_time = TimePoint::min();
+
+ private:
+  EventLoop& loop_;
+};
+
 // A Session whose statement text names a behavior. Any other text is returned as one row.
 class FakeSession : public Session {
  public:
@@ -29,6 +51,7 @@ class FakeSession : public Session {
   FakeSession(EventLoop& loop, SessionClient& client, SessionCounters& counters)
       : loop_(loop), client_(client), counters_(counters) {
     ++counters_.open_count;
+    client_.set_output_gate(&gate_);
   }
   Task<> select_database(std::string name) override {
     if (name == "other") throw SqlError(SqlState::kInvalidCatalogName, "no database {}", name);
@@ -36,6 +59,7 @@ class FakeSession : public Session {
   }
   ~FakeSession() override {
     loop_.cancel_timer(timer_id_);
+    client_.set_output_gate(nullptr);
     --counters_.open_count;
   }
 
@@ -88,6 +112,15 @@ class FakeSession : public Session {
 
  private:
   Task<> run_statement(std::string text, bool should_describe) {
+    // "1:fail" closes the gate for 100 ms, and then runs "fail".
+    if (text.size() > 2 && text[1] == ':') {
+      gate_.open_time = loop_.get_time() + (text[0] - '0') * 100ms;
+      text.erase(0, 2);
+    }
+    if (text == "notice and wait") {
+      client_.send_notice(NoticeSeverity::kWarning, SqlError(SqlState::kWarning, "warning"));
+      text = "wait";
+    }
     if (text == "fail") {
       throw SqlError(SqlState::kDivisionByZero, "division by zero").with_detail("Detail.");
     }
@@ -133,6 +166,7 @@ class FakeSession : public Session {
   EventLoop& loop_;
   SessionClient& client_;
   SessionCounters& counters_;
+  FakeGate gate_{loop_};
   WaitQueue cancellation_;
   std::string statement_;
   std::vector<uint32_t> type_oids_;

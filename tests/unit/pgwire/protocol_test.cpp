@@ -115,6 +115,32 @@ TEST(PgwireProtocol, AnswersMessageSequences) {
   }
 }
 
+TEST(PgwireProtocol, WithholdsOutputWhileTheGateIsClosed) {
+  const auto execute = [](const std::string& text) {
+    return encode_portal(text) + encode_execute();
+  };
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {encode_query("1:text"), "TDCZ"},
+      {encode_query("1:fail"), "E(22012)Z"},
+      {encode_query("1:notice and wait"), "N"},
+      {encode_query("1:copy in"), "G"},
+      {execute("1:text") + encode_message('H'), "12DC"},
+      {execute("1:text") + execute("text") + kSync, "12DC12DCZ"},
+      // The gate's error replaces what it has withheld, and nothing else.
+      {encode_query("9:text") + encode_query("text"), "E(40001)ZTDCZ"},
+      {encode_query("9:fail"), "E(40001)Z"},
+      {encode_query("9:stream"), "E(40001)Z"},
+      {execute("text") + execute("9:text") + execute("text") + kSync, "12DC12E(40001)Z"}};
+  for (const auto& [bytes, expected] : cases) {
+    SCOPED_TRACE(expected);
+    SimulatedServer server;
+    Client client(server);
+    client.log_in();
+    EXPECT_EQ(client.exchange_bytes(bytes, 90ms), "");
+    EXPECT_EQ(client.exchange_bytes("", 500ms), expected);
+  }
+}
+
 TEST(PgwireProtocol, AnswersStartupPackets) {
   const std::string startup = encode_startup("user\0user\0"s);
   const std::string sasl_messages = SimulatedServer::get_login_bytes().substr(startup.size());

@@ -80,9 +80,12 @@ class DriverTest : public testing::Test {
     std::ignore = simulator_.run_until([&] { return primary.count_calls<Request>() > 0; }, 1s);
     return primary.take_call<Request>();
   }
-  void accept_request(ShardId shard_id) {
-    take_call(shard_id).send_response(proto::ExecuteResponse());
+  static proto::ExecuteResponse make_response(Timestamp ceiling = kMaxTimestamp) {
+    proto::ExecuteResponse response;
+    response.set_ceiling(ceiling);
+    return response;
   }
+  void accept_request(ShardId shard_id) { take_call(shard_id).send_response(make_response()); }
   // Starts a statement that consists of one locking request.
   Outcome start_write(std::initializer_list<ShardId> shard_ids,
                       const StatementOptions& options = {}) {
@@ -122,6 +125,19 @@ class DriverTest : public testing::Test {
   uint32_t savepoint_id_ = 0;
 };
 
+TEST_F(DriverTest, WriteCountsOnceItsPrimaryCoversTheBound) {
+  quorum_.values.timestamp = 100;
+  for (const bool is_primary : {true, false}) {
+    const Outcome write = start_write({0});
+    take_call(0).send_response(make_response(/*ceiling=*/99));
+    auto check = take_call(0);
+    EXPECT_EQ(check.request.min_timestamp(), 100);
+    EXPECT_EQ(poll_outcome(write), "pending");
+    is_primary ? check.send_response(make_response()) : check.send_error(SqlState::kNotPrimary);
+    EXPECT_EQ(poll_outcome(write), is_primary ? "ok" : "40001");
+  }
+}
+
 TEST_F(DriverTest, UndoWaitsForAShardThatHasNotRespondedToTheWrite) {
   fail_write_halfway();
   const Outcome undo = start_undo();
@@ -139,7 +155,7 @@ TEST_F(DriverTest, ResumedStatementHasItsOwnCommandIdSnapshotAndOptions) {
   auto nested_call = take_call(0);
   EXPECT_EQ(nested_call.request.command_id(), 2);
   EXPECT_EQ(nested_call.request.snapshot(), 0);
-  nested_call.send_response(proto::ExecuteResponse());
+  nested_call.send_response(make_response());
   ASSERT_EQ(poll_outcome(nested_write), "ok");
 
   transaction_->resume_statement(outer);

@@ -251,7 +251,8 @@ Task<> TransactionRecovery::serve_request(proto::ResolveRequest request, RpcCall
   for (const TransactionId id : request.transaction_ids()) {
     proto::TransactionStatus& status = *response.add_statuses();
     if (const auto primary = shards_.find_primary(get_home_shard(id))) {
-      lookups.start_task(resolve_and_notify(primary, id, request.force_abort(), request.min_timestamp()), status);
+      lookups.start_task(
+          resolve_and_notify(primary, id, request.force_abort(), request.min_timestamp()), status);
     }
   }
   co_await lookups.wait_for_tasks();

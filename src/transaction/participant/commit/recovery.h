@@ -38,10 +38,12 @@ class TransactionRecovery {
   Task<Response> call_primary(ShardId shard_id, Request request);
   Task<> serve_request(proto::ResolveRequest request, RpcCaller caller);
   Task<proto::TransactionStatus> resolve_and_notify(std::shared_ptr<ShardParticipant> home,
-                                                    TransactionId id, bool force_abort, Timestamp bound);
+                                                    TransactionId id, bool force_abort,
+                                                    Timestamp bound);
   // `home` has voted for the transaction. Finishes it there if the result is final.
   Task<proto::TransactionStatus> count_votes(ShardParticipant& home, TransactionId id,
-                                             bool force_abort, Timestamp bound, proto::TransactionStatus home_vote);
+                                             bool force_abort, Timestamp bound,
+                                             proto::TransactionStatus home_vote);
   Task<> serve_vote_request(proto::CommitVoteRequest request, RpcCaller caller);
 
   RpcNode& rpc_node_;

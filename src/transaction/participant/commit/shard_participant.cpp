@@ -222,6 +222,11 @@ Task<> ShardParticipant::confirm_primary() {
   co_await wait_for_lease(bound.timestamp);
 }
 
+Timestamp ShardParticipant::get_revealed_timestamp(Timestamp limit) const {
+  const Timestamp max_commit_timestamp = std::max(get_max_timestamp(), max_increment_timestamp_);
+  return std::max(start_timestamp_, std::min(limit, max_commit_timestamp));
+}
+
 bool ShardParticipant::try_observe_release_bound() {
   if (release_round_ == 0) return true;
   const std::optional<QuorumValues> bound = environment_.quorum.find_bound(release_round_);

@@ -139,10 +139,7 @@ class ShardParticipant : public std::enable_shared_from_this<ShardParticipant> {
   [[nodiscard]] Duration get_age() const { return environment_.loop.get_time() - start_time_; }
   // Returns what must be stable before a client learns of this primary, and of its commits up to
   // `limit`.
-  [[nodiscard]] Timestamp get_revealed_timestamp(Timestamp limit) const {
-    return std::max(start_timestamp_,
-                    std::min(limit, std::max(get_max_timestamp(), max_increment_timestamp_)));
-  }
+  [[nodiscard]] Timestamp get_revealed_timestamp(Timestamp limit) const;
   // Returns an upper bound of the timestamps that the shard has applied.
   [[nodiscard]] Timestamp get_max_timestamp() const {
     return is_stopped_ ? kMaxTimestamp : state_.get_max_timestamp();
