@@ -344,9 +344,12 @@ class MixWorkload final : public FaultedWorkload {
       co_await client.execute_query(
           fmt::format("ALTER TABLE listings ADD extra_{} int DEFAULT 1", ++last_number_));
     } else if (choice < 15) {
+      // Beside escrow columns, an increment of another column is exclusive by its form.
+      const char* price_change =
+          has_escrow_columns_ ? "price = price % 9 + 1" : "price = price + 1";
       co_await client.execute_query(
           fmt::format("UPDATE listings SET {} WHERE id = {}",
-                      choice < 9 ? "price = price + 1" : "available = available + 20", id));
+                      choice < 9 ? price_change : "available = available + 20", id));
     } else if (choice < 50) {
       co_await client.execute_query(fmt::format("CALL transfer({})", id));
     } else if (choice < 125) {
