@@ -29,6 +29,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [row-identity](row-identity.md) | A reinserted row is a new row, under one visibility rule. |
 | [lock-wait-rule](lock-wait-rule.md) | A changed subquery operand repeats the statement, after it has locked all of its rows. |
 | [table-locks](table-locks.md) | Readers record table locks on their coordinator until LOCK TABLE announces itself. |
+| [ddl-on-busy-tables](ddl-on-busy-tables.md) | Statements wait for DDL on their coordinator, and share the new definition. |
 | [job-queues](job-queues.md) | `SKIP LOCKED` consumers share what they know about locked rows. |
 | [hot-rows](hot-rows.md) | A row's lock is released before its commit is durable. |
 | [escrow](escrow.md) | Increments of declared columns share the row's lock. |

@@ -220,6 +220,34 @@ The uniform mix uses none of the changes, so its difference shows the noise and 
 - **Not built: running a holder's coroutine first.** Its message still waits for the current iteration and for the reads of the next. I estimate the gain at a few µs per hop.
 - **A gap in the tests.** The tables of the random fault workloads had `speculative_increments`, with which no receipt is sent. `KeepEveryPromiseWithReceipts` removes the option. 48 seeds passed.
 
+## The hops of an interactive checkout
+
+With round trips of r between nodes and c to the client, a queued checkout on default tables holds its listing for:
+
+| Step | With confirmation rounds | With the timestamp quorum |
+|---|---|---|
+| The response to its `UPDATE` | r / 2 | r / 2 |
+| The client's three further messages | 3c | 3c |
+| The `INSERT`, and the seller's `UPDATE` | 2r, and 2r for their confirmations | 2r |
+| The quorum round of the `COMMIT` | | r |
+| `PREPARE`, and the receipts | r | r |
+| **Sum** | 5.5r + 3c | 4.5r + 3c |
+
+`hot_row_benchmark 32 'ALTER TABLE counters RESET (speculative_increments)'` agrees, in checkouts/s at 0.2, 1 and 3 ms. Its column "in the mix" adds the transfers, whose hottest seller is the listing's.
+
+| Build | One listing | In the mix | The mix at 3 ms, transactions/s |
+|---|---|---|---|
+| With confirmation rounds | 474, 157, 58 | 428, 138, 52 | 4,100 |
+| An unsafe experiment without them, and without a quorum | 613, 233, 89 | 543, 205, 78 | 6,200 |
+| The same, and a waiter that holds locks overtakes on every row | 613, 233, 89 | 550, 207, 80 | 6,300 |
+| **With the timestamp quorum** | 494, 175, 67 | 437, 147, 54 | 4,300 |
+
+The target of 6,500, half of the limit for 2r, is not reached, and no hop was removed here.
+
+- Queueing for the seller is 10 to 20% of the hold time. Overtaking gains 2%, so it was not kept: the checkout mostly waits for the current holder.
+- The `COMMIT`'s round is the largest cost that is not inherent. It counts in the seller's hold time too, so the second row bounds the gain of overlapping it with `PREPARE` at about 45%.
+- Receipts that go to the successor's coordinator would save another r / 2. Both changes together would reach the target (calculated).
+
 ## Client counts
 
 Forty-eight clients did not saturate the hot locks: with a p99 of 4 ms, the rate was limited by the clients' round trips. Both servers were
