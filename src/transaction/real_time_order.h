@@ -46,6 +46,7 @@ class RealTimeOrder {
 
   // The session's next answer depends on `timestamp`. Starts to make that stable.
   void reveal_timestamp(Timestamp timestamp, RoundPriority priority = RoundPriority::kNormal);
+  [[nodiscard]] Timestamp get_revealed_timestamp() const { return revealed_timestamp_; }
   [[nodiscard]] bool is_stable() const {
     return revealed_timestamp_ <= quorum_.get_stable_values().timestamp;
   }

@@ -219,8 +219,9 @@ class PortalRun {
 
   // The first query fixes the transaction's snapshot even if it reads no shard.
   [[nodiscard]] bool fixes_transaction_snapshot() const {
-    return starts_plan_ && !options_.is_last_statement && is_user_statement() &&
-           session_.transaction.is_repeatable_read() && transaction_.get_shareable_snapshot() == 0;
+    return starts_plan_ && is_user_statement() && session_.transaction.is_repeatable_read() &&
+           transaction_.get_shareable_snapshot() == 0 &&
+           (!options_.is_last_statement || !get_compiled().plan->scans.empty());
   }
 
   // The executor acquires it in the other cases: see prepare_function_snapshot.
@@ -439,8 +440,8 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
       attempts.begin_attempt(validation.needs_undo_mark());
     run.begin_statement();
     if (run.needs_function_snapshot()) co_await acquire_function_snapshot(session, *compiled.plan);
-    if (run.fixes_transaction_snapshot())
-      co_await transaction.acquire_snapshot(SnapshotKind::kStable);
+    const bool fixes_snapshot = run.fixes_transaction_snapshot();
+    if (fixes_snapshot) co_await transaction.acquire_snapshot(choose_snapshot_kind(*compiled.plan));
     uint64_t row_count = 0;
     std::unique_ptr<SqlError> failure;
     try {
@@ -459,6 +460,7 @@ Task<QueryProgress> execute_statement(SessionContext& session, StatementCompiler
         if (has_more) co_await transaction.stabilize_snapshot();
         co_await sink.finish_rows(batch);
       }
+      if (fixes_snapshot && !options.is_last_statement) co_await transaction.stabilize_snapshot();
       if (!run.try_record_locked_write()) {
         // The statement has had no effect, so it needs no undo.
         const bool must_repeat = speculation.has_increments();

@@ -26,6 +26,8 @@ constexpr Duration kFullRoundInterval = 10ms;
 // So do the first rounds of a generation, since connecting and syncing distort their clock samples.
 constexpr RoundNumber kInitialFullRoundCount = 16;
 constexpr Duration kShortestRoundLifetime = 1s;
+// Bounds how far load moves timestamps ahead of the wall clocks.
+constexpr Duration kMaxQueueingMargin = 20ms;
 constexpr Duration kSealRetryDelay = 50ms;
 constexpr Duration kSealCallTimeout = 1s;
 // A member whose connection has this backlog gets no further requests.
@@ -75,6 +77,8 @@ class NetworkQuorumClient final : public QuorumClient {
   struct Round {
     RoundNumber number = 0;
     uint64_t generation_number = 0;
+    // When the first caller asked for this round, or `send_time`.
+    TimePoint request_time;
     TimePoint send_time;
     bool has_clock_estimate = false;
     MemberSet recipients;
@@ -102,6 +106,7 @@ class NetworkQuorumClient final : public QuorumClient {
   [[nodiscard]] Duration get_retry_delay() const;
   MemberSet select_recipients(TimePoint now);
   void send_round();
+  void update_hint_margin(Duration queueing_delay);
   void update_variant(TimePoint now);
   // Runs on the loop of `process_client`.
   Task<> relay_round(NetworkQuorumClient& origin, RoundNumber number, QuorumValues proposal,
@@ -132,6 +137,7 @@ class NetworkQuorumClient final : public QuorumClient {
 
   std::array<Slot, kRoundSlotCount> slots_;
   RoundNumber requested_round_ = 0;
+  TimePoint request_time_;
   // The highest bound and start values.
   QuorumValues known_values_;
   // The highest argument of request_stability.
@@ -141,6 +147,9 @@ class NetworkQuorumClient final : public QuorumClient {
   // The duration of the shortest recent round, or 0 before the first.
   Duration shortest_round_{};
   TimePoint shortest_round_time_;
+  // The moving average and deviation of the time from a request to its bound, beyond that duration.
+  Duration mean_queueing_delay_{};
+  Duration queueing_deviation_{};
   Duration load_interval_{};
   TimePoint last_send_time_;
   // Since this time, some round has been in flight and none has ended.
@@ -190,7 +199,8 @@ void NetworkQuorumClient::set_state(const proto::QuorumState& state) {
 
 RoundNumber NetworkQuorumClient::request_round(RoundPriority priority) {
   if (requested_round_ != next_round_ || priority == RoundPriority::kUrgent) {
-    requested_round_ = next_round_;
+    if (std::exchange(requested_round_, next_round_) != next_round_)
+      request_time_ = loop_.get_time();
     is_urgent_ |= priority == RoundPriority::kUrgent;
     schedule_round();
   }
@@ -214,12 +224,23 @@ void NetworkQuorumClient::propose_values(const QuorumValues& values, RoundPriori
 }
 
 Timestamp NetworkQuorumClient::compute_hint() const {
-  // Hints return as awaited timestamps. The margin is below a round and is not added to those, so
-  // timestamps that are ahead of the wall clocks advance more slowly than the clocks.
+  // Hints return as awaited timestamps and bounds. So the former get no margin and the latter less
+  // than a round, and timestamps that are ahead of the wall clocks advance more slowly than those.
   const Timestamp margin = std::min(shortest_round_ / 2, kMaxHintMargin).count();
-  const Timestamp base =
-      std::max(known_values_.timestamp, median_clock_.estimate_wall_time(loop_.get_time()));
-  return std::max(base + margin, awaited_values_.timestamp);
+  const Timestamp wall_time = median_clock_.estimate_wall_time(loop_.get_time());
+  return std::max({known_values_.timestamp + margin, wall_time + hint_margin_.count(),
+                   awaited_values_.timestamp});
+}
+
+// The members return what other clients have proposed while this round was queued.
+void NetworkQuorumClient::update_hint_margin(Duration queueing_delay) {
+  const Duration error = std::clamp(queueing_delay, {}, kMaxQueueingMargin) - mean_queueing_delay_;
+  mean_queueing_delay_ += error / 16;
+  queueing_deviation_ += (std::chrono::abs(error) - queueing_deviation_) / 16;
+  hint_margin_ =
+      std::min(std::max(shortest_round_ / 2, mean_queueing_delay_ + 2 * queueing_deviation_),
+               kMaxQueueingMargin);
+  is_hint_margin_short_ = hint_margin_ < shortest_round_;
 }
 
 Duration NetworkQuorumClient::get_round_interval() const {
@@ -324,6 +345,7 @@ void NetworkQuorumClient::send_round() {
   const bool is_urgent = std::exchange(is_urgent_, false);
   get_slot(number).round = {.number = number,
                             .generation_number = get_generation_number(),
+                            .request_time = requested_round_ == number ? request_time_ : now,
                             .send_time = now,
                             .has_clock_estimate = wall_time != 0,
                             .recipients = recipients,
@@ -404,6 +426,7 @@ void NetworkQuorumClient::finish_round(const Round& round, TimePoint now) {
     shortest_round_ = std::min(duration, shortest_round_ * 2);
     shortest_round_time_ = now;
   }
+  update_hint_margin(now - round.request_time - shortest_round_);
   load_interval_ = round.min_interval;
   progress_time_ = now;
   schedule_round();

@@ -108,6 +108,11 @@ class QuorumClient {
 
   // Returns a timestamp that is probably at least the bound of a round that is requested now.
   [[nodiscard]] virtual Timestamp compute_hint() const = 0;
+  // Returns the time after which the rounds propose a hint anyway, unless that exceeds a round. An
+  // earlier request_stability would raise the bounds of other reads above their hints.
+  [[nodiscard]] std::optional<Duration> find_hint_stability_delay() const {
+    return is_hint_margin_short_ ? std::optional(hint_margin_) : std::nullopt;
+  }
   // The generation of the next round. It can be ahead of the controller's record.
   [[nodiscard]] uint64_t get_generation_number() const { return generation_number_; }
   // Returns whether a snapshot that was stable in generation `generation_number` is still below all
@@ -129,6 +134,9 @@ class QuorumClient {
   RoundNumber next_round_ = 1;
   RoundNumber finished_round_ = 0;
   QuorumValues stable_values_;
+  // How far a hint is ahead of the wall time.
+  Duration hint_margin_{};
+  bool is_hint_margin_short_ = false;
 
  private:
   void add_waiter(Awaiter& waiter);

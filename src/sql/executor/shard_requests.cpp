@@ -117,11 +117,13 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
   return collect_global_entry_changes(std::move(stream), has_ordered_rows, context);
 }
 
-Task<> acquire_statement_snapshot(ExecutionContext& context) {
+SnapshotKind choose_snapshot_kind(const StatementPlan& plan) {
   // Other sessions can observe a wait for a lock, or the call of a session function.
-  const bool has_only_result = !context.plan->takes_locks && !context.plan->has_session_calls;
-  return context.dispatcher->acquire_snapshot(has_only_result ? SnapshotKind::kHinted
-                                                              : SnapshotKind::kStable);
+  return plan.takes_locks || plan.has_session_calls ? SnapshotKind::kStable : SnapshotKind::kHinted;
+}
+
+Task<> acquire_statement_snapshot(ExecutionContext& context) {
+  return context.dispatcher->acquire_snapshot(choose_snapshot_kind(*context.plan));
 }
 
 Task<> check_relation_versions(const PlanNode& node, ExecutionContext& context) {

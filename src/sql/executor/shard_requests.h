@@ -22,7 +22,8 @@ std::unique_ptr<ShardStream> send_fragment(const PlanNode& node, const Fragment&
 std::vector<ShardInput> encode_inserted_row(const RoutedInsertNode& insert,
                                             std::span<const Value> row, uint32_t shard_count);
 
-// Calls ShardDispatcher::acquire_snapshot with the kind that the plan allows.
+SnapshotKind choose_snapshot_kind(const StatementPlan& plan);
+// Calls ShardDispatcher::acquire_snapshot with that kind.
 Task<> acquire_statement_snapshot(ExecutionContext& context);
 
 // For a tree that will not be read: throws kStalePlan if one of its relations has changed.

@@ -87,6 +87,9 @@ struct TransactionRecord {
   bool is_committing = false;
   // The snapshot under REPEATABLE READ; 0 until the first statement has taken it.
   Timestamp snapshot = 0;
+  // The highest timestamp that the session has seen during this transaction. It covers loaded rows
+  // and the commits that DDL has waited for.
+  Timestamp min_snapshot = 0;
   // The entry in DriverContext::snapshots, or 0.
   Timestamp oldest_snapshot = 0;
   // The generation of the timestamp quorum in which `oldest_snapshot` was taken.
@@ -146,7 +149,6 @@ struct DriverSession {
   uint64_t transaction_number = 0;
   uint32_t last_command_id = 0;
   // The highest timestamp that the session has seen. Its later reads and commits are above it.
-  // It can become a snapshot, so it is never 0, which means no snapshot.
   Timestamp latest_timestamp = 1;
   absl::InlinedVector<RequestStream*, 2> streams;
   // Notified by results and by cancellation.
@@ -203,6 +205,7 @@ struct DriverSession {
   }
   void observe_timestamp(Timestamp timestamp) {
     latest_timestamp = std::max(latest_timestamp, timestamp);
+    transaction.min_snapshot = std::max(transaction.min_snapshot, timestamp);
   }
   // Protects `snapshot` and later ones from garbage collection until release_snapshot.
   void retain_snapshot(Timestamp snapshot) {

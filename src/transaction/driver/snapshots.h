@@ -12,9 +12,12 @@ struct HintedSnapshot {
   Timestamp timestamp = 0;
   // 0 after confirm_snapshot.
   RoundNumber round = 0;
+  // confirm_snapshot makes it the transaction's snapshot, unless that has one by then.
+  bool is_for_transaction = false;
 };
 
-// See ShardDispatcher::acquire_snapshot. Above READ COMMITTED, it is acquire_transaction_snapshot.
+// See ShardDispatcher::acquire_snapshot. Above READ COMMITTED, only the first call of a transaction
+// takes a snapshot. If that is kHinted, stabilize_snapshot must precede the statement's success.
 Task<> acquire_snapshot(DriverSession& session, SnapshotKind kind);
 // Returns the transaction's snapshot, which is stable, and takes it on the first call.
 Task<Timestamp> acquire_transaction_snapshot(DriverSession& session);

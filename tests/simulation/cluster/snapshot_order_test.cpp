@@ -130,16 +130,16 @@ TEST_F(SnapshotOrder, ReadOfOneShardRaisesItsClockToTheBound) {
   EXPECT_EQ(run_query(observer, make_difference_query()), "0");
 }
 
-// A session's snapshots exceed the clocks that it has seen, which need not be stable.
+// A transaction's snapshots exceed the clocks that it has seen, which need not be stable.
 TEST_F(SnapshotOrder, SnapshotLacksACommitThatStartsAfterItsFirstResponse) {
   int balance = 0;
   const std::string query = make_balance_query(second_);
+  const std::string lock = "LOCK accounts IN ROW EXCLUSIVE MODE;";
   for (const auto& [opening_text, reading_text] : std::vector<std::pair<std::string, std::string>>{
-           {"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1", query},
-           {"BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT 1", query},
-           {"BEGIN; DECLARE balances CURSOR FOR " + query, "FETCH balances"}}) {
+           {"BEGIN ISOLATION LEVEL REPEATABLE READ;" + lock + "SELECT txid_current()", query},
+           {"BEGIN ISOLATION LEVEL SERIALIZABLE;" + lock + "SELECT 1", query},
+           {"BEGIN;" + lock + "DECLARE balances CURSOR FOR " + query, "FETCH balances"}}) {
     advance_clock(first_);
-    ASSERT_EQ(run_query(reader_, make_balance_query(first_)), "0");
     run_query(reader_, opening_text);
     ASSERT_EQ(run_query(writer_, make_deposit(second_)), "");
     EXPECT_EQ(run_query(reader_, reading_text), std::to_string(balance++)) << opening_text;
@@ -147,9 +147,24 @@ TEST_F(SnapshotOrder, SnapshotLacksACommitThatStartsAfterItsFirstResponse) {
   }
 }
 
+// While timestamps are ahead of the wall clocks, a hint exceeds every bound.
+TEST_F(SnapshotOrder, HintedSnapshotIsFixedByAStatementThatReadsNoShard) {
+  for (auto& worker : cluster_.workers) worker.process.set_delays({.network = 5ms});
+  advance_clock(first_);
+  ASSERT_EQ(run_query(writer_, make_deposit(first_)), "");
+  // The estimate of the shortest round at most doubles in a second.
+  for (int count = 0; count < 1500; ++count) run_query(reader_, make_balance_query(first_));
+  for (int balance = 0; balance < 3; ++balance) {
+    ASSERT_EQ(run_query(reader_, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), "1");
+    ASSERT_EQ(run_query(writer_, make_deposit(second_)), "");
+    EXPECT_EQ(run_query(reader_, make_balance_query(second_)), std::to_string(balance));
+    ASSERT_EQ(run_query(reader_, "COMMIT"), "");
+  }
+}
+
 TEST_F(SnapshotOrder, StreamedResultLacksACommitThatStartsAfterItsFirstRow) {
   advance_clock(first_);
-  ASSERT_EQ(run_query(reader_, make_balance_query(first_)), "0");
+  ASSERT_EQ(run_query(reader_, "BEGIN;" + make_balance_query(first_)), "0");
   simulator_.block_link(coordinator_, *second_.primary);
   reader_.block_output_for(100ms);
   const Reply reply = ScenarioCluster::start_query(

@@ -161,8 +161,11 @@ class GroupRun {
     try {
       session_.transaction.begin_statement_without_waits();
       transaction_.allow_speculation(has_increment && !exclusive_reason_);
-      if (kind_ == GroupKind::kRead || session_.transaction.is_repeatable_read())
+      if (session_.transaction.is_repeatable_read()) {
+        co_await transaction_.acquire_snapshot(SnapshotKind::kStable);
+      } else if (kind_ == GroupKind::kRead) {
         co_await transaction_.acquire_snapshot(SnapshotKind::kHinted);
+      }
     } catch (const SqlError&) {
       co_return std::nullopt;
     }
