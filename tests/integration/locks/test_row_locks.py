@@ -67,7 +67,6 @@ def test_nowait_does_not_wait_for_row_in_doubt(cluster):
     assert min(result.elapsed_seconds for result in results) < 0.5
 
 
-@intermittent_bug
 def test_nowait_join_waits_for_row_in_doubt(cluster):
     """A join needs a snapshot, which must not make NOWAIT wait for a COMMIT that is in doubt."""
     session = cluster.open_session()
