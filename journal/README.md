@@ -11,7 +11,8 @@ Entries describe the code as it was when they were written. The [manual](../docs
 |---|---|
 | [commit-protocol](commit-protocol.md) | The decision lives on a home shard, and votes are logged in one parallel round. |
 | [snapshots-and-deadlocks](snapshots-and-deadlocks.md) | Snapshots come from the workers' clocks, and probes find deadlocks. |
-| [time-intervals](time-intervals.md) | Snapshots come from a clock while all workers hold a time lease. |
+| [hinted-snapshots](hinted-snapshots.md) | Reads start at a predicted timestamp, beside their round of the quorum. |
+| [time-intervals](time-intervals.md) | Snapshots came from a clock while all workers held a time lease. The timestamp quorum has replaced that. |
 | [confirmation-rounds](confirmation-rounds.md) | A current read or an uncommitted write waited for a round trip to a follower. Deleted. |
 | [commit-bounds](commit-bounds.md) | Commits follow a fresh round, the connection withholds unstable answers, and primaries run the rounds of releases. |
 | [timestamp-quorum](timestamp-quorum.md) | A majority of five members replicates the highest timestamp. No transaction uses it yet. |

@@ -12,8 +12,10 @@ A worker without replicas, and one that restarted with a faster clock, still inv
 
 **Cost:** Commit times follow a step about two heartbeats later, and not at all while a primary or all controllers are unreachable.
 
-**Still open:** A step reaches the workers in separate messages, and a partition that starts between them divides the clocks. One of eight delays from 0.1 to 0.5 s failed on real processes (`[late_partition]`).
+**Left open:** A step reaches the workers in separate messages, and a partition that starts between them divides the clocks. One of eight delays from 0.1 to 0.5 s failed on real processes (`[late_partition]`).
 An attempt limited each rise to 400 ms. The leading clock then fell behind a step of all wall clocks, and `ChangeStream.PausedCoordinatorInvalidatesNoSlotThatHasAdvanced` lost its slot.
-A controller that becomes the leader during the partition knows no leading clock, so a worker that then restarts uses its own. That case [is reproduced and open](restarts-in-partition-invert-feed.md).
+A controller that becomes the leader during the partition knows no leading clock, so a worker that then restarts uses its own. That case [was reproduced](restarts-in-partition-invert-feed.md).
 
-**Tests:** `IsolatedMajority.*`, and `test_isolated_majority_inverts_commits[True]`. The tests of announcements now advance a hybrid clock directly, because a wall clock no longer does.
+The [timestamp quorum](../timestamp-quorum.md) has fixed both, and replaced the leading clock.
+
+**Tests:** `IsolatedMajority.*`, and `test_commits_keep_their_order_across_partition`. The tests of announcements now advance a hybrid clock directly, because a wall clock no longer does.

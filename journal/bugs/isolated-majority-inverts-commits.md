@@ -13,4 +13,4 @@ measurement ([design](../change-stream.md#commit-order)).
 
 **Later fixes** cover a clock that [steps forward during the partition](clock-step-inverts-feed.md), and the wait after [a clock is corrected](corrected-clock-blocks-commits.md).
 
-**Tests:** `IsolatedMajority.CommitFollowsOneFromAFasterClock`, and `test_isolated_majority_inverts_commits`.
+**Tests:** `IsolatedMajority.CommitFollowsOneFromAFasterClock`, and `test_commits_keep_their_order_across_partition`.

@@ -1,4 +1,4 @@
-# Restarts during a partition invert a feed (open)
+# Restarts during a partition invert a feed
 
 **Found by:** an independent model run that tested the core, and again by one that checked the clients' record.
 
@@ -13,4 +13,6 @@ After a downtime of 4 s, the test's commits were inverted as before: the recover
 
 **Untried:** Store the difference between the leading clock and the worker's wall clock. That changes a stored format, and a wall clock's step during the downtime would still defeat it.
 
-**Tests:** `test_restarts_in_partition_invert_commits`, an expected failure.
+**Fix:** The [timestamp quorum](../timestamp-quorum.md) replaced the leading clock. Only one side of a partition commits.
+
+**Tests:** `test_commits_keep_their_order_after_restarts_in_partition`.

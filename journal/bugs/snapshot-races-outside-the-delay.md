@@ -19,4 +19,4 @@ then ask for a longer one.
 wait out the delay. Snapshot rounds of one shard now delay acknowledgements too. Log entries and saved states have a new
 optional field. `PipelineGroup.EightStatementsShareTheirRoundTrips` now allows reads that round trip.
 
-**Tests:** `SnapshotRace.*`.
+**Tests:** `SnapshotOrder.*`, since the [timestamp quorum](../timestamp-quorum.md) has replaced the delay.

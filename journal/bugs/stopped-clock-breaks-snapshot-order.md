@@ -11,7 +11,8 @@ The longest time alone would miss a pause between two sends.
 
 **Cost:** 18 bytes per response, and no message.
 
-**Still open,** by reasoning and without a test: a worker whose clocks stop together with the coordinator's, after the other workers have answered. A third round would show that,
+**Left open,** by reasoning and without a test: a worker whose clocks stop together with the coordinator's, after the other workers have answered. A third round would show that,
 unless all of the snapshot's workers stop. Only delays that last until an explicit release need no clock, and a paused coordinator would then stall all commits. Neither was built.
+The [timestamp quorum](../timestamp-quorum.md) has since replaced the rounds, and needs no clock.
 
-**Tests:** `SnapshotRace.HypervisorStopsTheClocksOfTheCoordinator`.
+**Tests:** `SnapshotOrder.HypervisorStopsTheClocksOfTheCoordinator`.

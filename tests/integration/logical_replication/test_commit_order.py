@@ -97,7 +97,8 @@ def test_commits_keep_their_order_across_partition(
 
 @pytest.mark.exclusive
 @pytest.mark.namespaces
-def test_commits_keep_their_order_after_restarts_in_partition(start_partitioned_cluster, tmp_path, monkeypatch):
+def test_commits_keep_their_order_after_restarts_in_partition(
+        start_partitioned_cluster, tmp_path, monkeypatch):
     """FEED-2: the commits of restarted workers follow those of an isolated, faster clock."""
     set_clock_offsets(tmp_path, "worker-4", wall_offset=600 * 10**9)
     for name, value in build_clock_fault_environment(tmp_path).items():

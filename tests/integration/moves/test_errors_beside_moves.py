@@ -17,7 +17,7 @@ DURATION_SECONDS = 8
 
 @pytest.mark.exclusive
 def test_move_replaces_delayed_error(start_cluster):
-    """MOVE-5: a check violation whose response waits for a slow snapshot round stays 23514."""
+    """MOVE-5: a check violation beside moves, writers and a pausing reader stays 23514."""
     cluster = start_cluster(workers=3, shards=8, threads=1)
     writer, violator, mover = (cluster.open_connection(0) for _ in range(3))
     reader = cluster.open_connection(1)

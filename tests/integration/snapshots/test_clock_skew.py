@@ -99,3 +99,12 @@ def test_statement_sees_later_commit_without_earlier(start_cluster, tmp_path):
             "expected no query to return a payment without its earlier order,"
             f" got {anomaly_count} of {ROUND_COUNT}",
         )
+
+
+def test_stored_setting_of_time_leases_allows_a_login(start_cluster):
+    """Release 0.8 had tessera.clock_snapshots, which is now a custom setting without an effect."""
+    cluster = start_cluster(workers=1, replicas=1, shards=1)
+    cluster.create_role("reporter")
+    cluster.open_connection().execute("ALTER ROLE reporter SET tessera.clock_snapshots = on")
+    connection = cluster.open_role_connection("reporter")
+    assert connection.execute("SHOW tessera.clock_snapshots").fetchall() == [("on",)]
