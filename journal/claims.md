@@ -29,6 +29,11 @@ A prototype removed the fallbacks by switches. Cells are the committed share of 
 | Until when? | Until all earlier claims have ended. That was built first, and failed three escrow tests: a `ROLLBACK TO` or one abort must release the waiter | Until the end of some claim decides it |
 | Where does "sold out" come from? | The committed row of the lock table. It misses an acknowledged restock, and can be a state that no snapshot has | The ordinary snapshot read. Only an increment that applies at once omits it |
 | Who ends a window for a lock probe? | The shard. The holder would learn of it only at its commit, which would then need reruns, and a loop without requests would never learn | Its coordinator, on a notice from the shard. A paused coordinator gives the probe 40001, as before |
+| A routine has yielded to three lock probes | 40001 for each further probe: a job queue without any contention then fails beside a slow routine. An exclusive run for every holder: a stalled hot row converts at once | An exclusive run, but a row with more than 32 holders gets no notices |
+| How wide are a claim's limits? | The largest power of two, by binary search: 12 evaluations, and a sell-out waits whenever half of the rest is reserved | The distance to the value that the guard compares with, which one evaluation verifies. Other guards still search |
+| How is an arrival tested against thousands of claims? | Ordered sets of their limits, which every claim and release must update | One summary that releases leave too strict. An arrival that it rejects tests the claims and rebuilds it |
+| How often does a waiter repeat its deadlock probe? | Only the first in a queue: a cycle can consist of waiters that are all far back | From 64 ms on, at most once per 100 us for each of the shard's transactions. It keeps its timer |
+| A guard on escrow columns | For any filter, and under `REPEATABLE READ`, where the transaction reads another row than the guard | For one key under `READ COMMITTED`. The log only marks it, and a restored one blocks all increments |
 | A hidden write meets its transaction's own claim | "No row", as in interactive transactions. An error after an unmatched write causes no rerun, so the routine would report a missing row | An error that causes the rerun |
 
 ## Measurements
@@ -44,37 +49,69 @@ fleet's arrivals per round trip. Both builds ran at the same time, once. Cells a
 | Sell-out and restock | 23 for 9.3 s; 103, 147 | 88 for 1.7 s; 115, 99 | 104; 99, 100 | 103; 98, 100 |
 | Failover | 46; **17, 17, 10, 3, 3** | 96; 100, 100 | 43; **10, 14, 15, 13, 3** | 99; 99, 101 |
 
-`exclusive_increments_total` stayed at 0 in all runs after the change. Escrow columns, and the triggers with pauses, moves and price changes, have not run on real connections. The cost for rows without contention has not been measured.
+`exclusive_increments_total` stayed at 0 in all runs after the change. The cost for rows without contention has not been measured.
+
+### All triggers
+
+`bench/run locks/hot_row_collapse --round-trip-ms 20 --connections 1500 --recovery-seconds 8`, once, with the timestamp quorum: a development build on 8 shared cores, at 2,174 transactions/s.
+Cells are the served share during the trigger and in the 2 s after it. All 36 recovered, and every audit was exact. The only exclusive increment was the price change itself, on escrow columns.
+
+| Trigger | Procedures | With the option | Escrow |
+|---|---|---|---|
+| Cold start | 92; 97 | 40; 123 | 90; 101 |
+| Seller held for 5 s | 96; 109 | 99; 110 | 99; 110 |
+| Listing held for 2 s | 86; 118 | 88; 119 | 85; 118 |
+| Coordinator paused for 3 s | 92; 112 | 95; 109 | 92; 111 |
+| Another worker paused for 1 s | 99; 102 | 102; 84 | 108; 105 |
+| The hot worker paused for 1 s | 103; 101 | 92; 107 | 88; 111 |
+| Price change | 97; 100 | 104; 101 | 107; 98 |
+| 30 `FOR UPDATE` of sellers | 98; 101 | 100; 92 | 101; 100 |
+| `ADD COLUMN`, which took about 2 s | 33; 159 | 54; 163 | 42; 152 |
+| Move | 97; 102 | 97; 102 | 97; 104 |
+| Sell-out and restock | 101; 98 | 101; 98 | 99; 99 |
+| Failover | 98; 100 | 97; 101 | 100; 102 |
+
+Two earlier runs, before the quorum and the shared catalog reads, had rows marked as collapses. A checkout then took 14 round trips on these links, so with 1,200 connections the interactive forms stayed
+near 95% and never shed their backlog. With 2,100 connections at 36 ms, both stayed near 40% for 12 s after the cold start, and then recovered. No increment was exclusive. Those two ran together on 4 cores, and the cause was not isolated.
+
+### One listing
+
+`bench/run locks/on_sale`, development builds (`-O1`) on 12 cores of a machine with a load of 50 to 75. Only the CPU times mean anything.
+
+| Measurement | Result |
+|---|---|
+| The hot loop's CPU per checkout with 2,000 clients, with linear searches of the holders and claims, and 13 evaluations of the guard | 115 and 81 us |
+| The same with `HolderSet`, the claims' summary and 3 evaluations, in alternating runs. They were not measured separately | 52 and 49 us |
+| 512 clients, with the timestamp quorum | 27,600 checkouts/s at 29 us. 60,000/s need 17 us |
+| Sell-out | 35,824 of 35,824 tickets, and 0 available |
+| Sold out, all servers' CPU | 33 us for the guarded `UPDATE`, and 30 us for a read. The `CALL`, which raises an error, reaches half of the read's rate |
+| A spike from 2,300 to 8,600 checkouts/s | The others' p99 rose from 7 to 47 ms. The spike needed cores that other programs had, so this says nothing about the target |
+
+The remaining profile is flat. No function has over 3.3% of the loop's time: an execution takes 29%, the vote 10%, the outcome 7% and the application of their two entries 12%.
+Deciding the claim is 7%, and the B-trees of prepared transactions and reservations are 7% together.
 
 ## Testing
 
-`Claims.*` has a schedule for each way in which a waiting increment could starve, convert or answer wrongly, and `ClaimFaults` asserts that the mix makes no exclusive increment through faults, sell-outs and DDL.
-Two tests have no mutation, because no single line protects them: `CommitDoesNotWaitForAQueuedLockRequest` and `LockProbeDoesNotRepeatATransactionWhoseCommitIsInFlight`.
+`Claims.*` has a schedule for each way in which a waiting increment could starve, convert or answer wrongly. 25 mutations of those protections and of the mutex's each failed their test.
+Two tests have no mutation. `CommitDoesNotWaitForAQueuedLockRequest` holds because a vote takes no lock. `LockProbeDoesNotRepeatATransactionWhoseCommitIsInFlight` passes without the closed
+window, and `UnknownOutcomeCausesNoRerun` covers the rerun itself.
+
+`ClaimFaults` asserts that the mix makes no exclusive increment through faults, sell-outs and DDL, with the option and on escrow columns. Seeds with forced spills once skipped that assertion.
+They now exempt only the reason `memory`, so a spill that converts other transactions would fail.
+
+`faults.runner --sales` ran for 80 s with 15 faults in each form, without a violation: 62,353 sales as procedures, 27,380 with the option and 28,359 on escrow columns.
 
 ## What remains
 
-Costs of speculating on every row, which only hot rows had before:
+With `speculative_increments`, rows without contention pay what only hot rows paid before:
 
-1. **A rerun skips sequence values.** A routine that calls `nextval`, increments a row and then reads runs twice in each new session, even without any other client. Giving the values back to the loop's
-   `SequenceRange` would close the gap, but could hand out a value after another coordinator's higher one.
-2. **Claims do not migrate.** `is_encodable` excludes a transaction with speculative locks, so a cutover waits for each open transaction that has incremented a table with the option. The codec needs the `ClaimSet` entry, the
-   marks of the locks and a cluster version.
-3. **Lock probes get 40001** for a row of a slow non-interactive transaction after its third rerun, and for any open increment with the option. A revalidated row stays marked as speculative.
-4. **With the option, every session risks 40001 and 40P01** in its first transaction that relies on the mutex.
+1. Lock probes get 40001 for the rows of an open window, and for the locked writes of a revalidated one. An answer needs a revalidation while the session is idle, and a message that ends the window on its shards.
+2. Every session risks 40001 and 40P01 in its first transaction that relies on the mutex, if another holds the row too.
 
 Exceptions to the invariant:
 
-5. Consecutive keyed updates of a pipeline still form a statement group with exclusive locks. If one would wait, they run one at a time and take claims. The metric counts neither these nor increments in triggers, `WITH` and nested functions.
-6. After 32 deadlocks or changed rows, a transaction runs as an interactive one, because a cycle through a session's advisory lock must end in 40P01. It counts as `interactive`.
-7. An interactive transaction's second increment of a row revalidates if it is undecided. So does a hidden one beside a revalidating holder.
-8. An escrow increment locks exclusively if its row was deleted or got another key, or if another column changed and its filter has a subquery operand. The latter counts as `value`.
+3. A transaction runs exclusively after four lock probes of rows with few holders. After 32 deadlocks or changed rows it runs as an interactive one, because a cycle through a session's advisory lock must end in 40P01.
+4. An interactive transaction's second increment of a row revalidates if it is undecided, because two such waits would deadlock. So does a hidden one beside a revalidating holder.
+5. An escrow increment locks exclusively if its row was deleted or got another key, or if another column changed and its filter has a subquery operand. The latter counts as `value`.
 
-Not built:
-
-9. **Guards on escrow columns.** The writer and the operator are shared, but `analyze_escrow_update` still rejects a filter on an escrow column. Such claims need their own flag in `ClaimSet`, since they are never withdrawn, an undo for
-   `ROLLBACK TO`, a flag in the log for restored holders, and item 2.
-10. **A gate for rolling upgrades.** A worker of an earlier release ignores `has_hidden_increments`, and reports "no row" for a write of a row with the transaction's own claim. The upgrade's order is safe, with workers first. A rollback in that order
-    is not: until the gate exists, `try_defer_unmatched_write` can let a routine raise its error for a missing row.
-   `format_changes.toml` also lacks that field and `BlockedProbeNotice`.
-11. All waiting increments follow only an exclusive holder that ends. One that releases its row early passes it on in queue order.
-12. A waiter that holds locks still sends deadlock probes on a timer, and the searches of `Lock` and `ClaimSet` are linear in the holders.
+A read of a hot row still visits all of its holders, to find the prepared ones.
