@@ -45,6 +45,8 @@ class LaggingReplica : public SchemaBarrier, public testing::WithParamInterface<
 
 TEST_P(LaggingReplica, RefusalNamesTheTableAndLosesNothing) {
   ASSERT_EQ(run_with_retries(kRedistribution), "");
+  // Afterwards no heartbeat repeats the request, so only the metadata has the schema lag.
+  simulator.run_for(1s);
   lose_workers();
   const std::string refusal = abandon_lost_workers();
   EXPECT_THAT(refusal, HasSubstr(kSchemaLossRefusal));

@@ -164,6 +164,8 @@ TEST(TableLock, InvalidationNeedsAMapWithEveryStartedCoordinator) {
       cluster.simulator.partition_processes(worker.process, *controller);
   }
   cluster.add_coordinator();
+  // Waits until the new coordinator has reserved ids.
+  ASSERT_EQ(cluster.run_with_retries("SELECT txid_current() > 0"), "t");
   SqlClient& client = open_client(cluster, 2);
   ASSERT_EQ(cluster.run_query(client, "SELECT nextval('ids')"), "1");
   ASSERT_EQ(cluster.run_query(migration, "SELECT setval('ids', 5000)"), "5000");
