@@ -37,6 +37,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [speculative-increments](speculative-increments.md) | Increments of hot rows share it without a declaration. |
 | [hot-row-convoys](hot-row-convoys.md) | Non-interactive increments speculate from their first run, and again after an expired window. |
 | [claims](claims.md) | An increment waits instead of locking exclusively, so that no disturbance changes its lock mode. |
+| [ledger-claims](ledger-claims.md) | A non-interactive transaction examines each step, so that triggers, functions and upserts take claims. |
 | [converting-old-definitions](converting-old-definitions.md) | Old views and bodies are rewritten once, so the binder has one meaning for each text. |
 | [early-release-stays](early-release-stays.md) | Default tables keep early release and hidden speculation. |
 
