@@ -26,11 +26,26 @@ Only integer-valued times can be assigned. Another transaction could add to an a
 
 ## Measurements
 
-MEASUREMENTS
+`bench/run workloads/ledgers --rounds 3 --seconds 3 --keys 20000`: 128 clients, Zipf keys, both servers on the same 10 cores. It was a development build on a machine with a load of 50 to 80
+on 32 cores, so only the ratios mean anything, and they varied between runs by a factor of up to three. No increment locked exclusively, and both audits were exact.
+
+| Workload | Tessera, tps | PostgreSQL, tps | Median ratio | Requests in sequence before the commit |
+|---|---|---|---|---|
+| Two entries, with a row trigger | 7,394 to 7,797 | 1,242 to 1,437 | 5.95 | The insert, the foreign key checks, 2 increments |
+| Nested functions with handlers | 5,601 to 5,825 | 3,031 to 3,577 | 1.71 | 3 inserts, 2 foreign key checks, 2 increments |
+| `WITH` | 5,989 to 6,926 | 3,752 to 3,891 | 1.76 | A snapshot, 2 increments, the insert, the foreign key checks |
+| Upsert | 13,251 to 19,895 | 10,301 to 13,827 | 1.44 | None: the upsert commits |
+| Events, with a statement trigger that upserts | 13,424 to 17,273 | 11,189 to 14,171 | 1.20 | The insert, the upsert |
+
+The last column is derived from the plans. The profiles are flat, so the remaining cost is that of those requests. Two costs had a single cause:
+
+- Each firing of a statement trigger parsed and planned its statements again, and looked up the transition table's name in the catalog. With shared plans, the last workload went from
+  0.34 to 0.76 on 6 cores, in single runs.
+- A foreign key check waited for the prepared increments of its parent, of which a hot account always has some. It now ignores them. Its gain was not measured separately.
 
 ## What remains
 
 - `UPDATE ... FROM` and updates of several keys lock exclusively. They select their keys at the statement's snapshot, and would need the escrow operator's check for replaced rows.
 - So does an `UPDATE` with a row trigger. With a `BEFORE` trigger, the metric does not count it, because its assignments are not in the update's node.
 - An upsert needs its primary key as the arbiter. Transactions that insert the same new key at once lock it exclusively, and count as `changed_row`.
-- Deferred constraints and `NOTIFY` cause a rerun with exclusive locks. So does a routine's last transaction, if no `COMMIT` ends it.
+- Deferred constraints and `NOTIFY` cause a rerun with exclusive locks. So does a transaction after `COMMIT` that outlasts its statement list, as with a `COMMIT` in every hundredth iteration.

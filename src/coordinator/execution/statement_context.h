@@ -32,6 +32,8 @@ struct StatementContext {
   bool is_within_order_dependent_plan = false;
   // As in SpeculationTraits, for the plan, the expression or the events that this level runs.
   bool allows_nested_increments = false;
+  // For the outermost level: the statement returns no rows, and the commit follows it directly.
+  bool precedes_commit = false;
   // Whether the running statement reads or writes a stored table.
   bool uses_tables = false;
   // A StatementValidation precedes the results of the running statement.

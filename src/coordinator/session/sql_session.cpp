@@ -712,6 +712,7 @@ Task<> SqlSession::run_portal(Portal& portal, size_t max_row_count,
       block_.has_single_statement()) {
     has_unfinished_discard_ = ends_implicit_transaction = true;
   }
+  context_.statement->precedes_commit = ends_implicit_transaction && !compiled->returns_rows;
   StatementRun run{.start_time = context_.get_time(), .is_continuation = portal.has_started};
   if (!group_executions_.empty()) {
     portal.execution = std::move(group_executions_.front());

@@ -88,11 +88,13 @@ Task<Interpreter::Jump> Interpreter::run_from_rerun_point(std::span<const Statem
                                                           uint64_t number) {
   std::vector<TypedValue> values = variables_.copy_values();
   const uint64_t row_count = row_count_;
+  const std::vector<Statement>& body = std::get<Block>(routine_.body.node).body;
+  const bool ends_routine = !body.empty() && &statements.back() == &body.back();
   while (true) {
     std::unique_ptr<SqlError> failure;
     try {
       const Jump jump = co_await run_statements(statements);
-      remove_rerun_point(number);
+      remove_rerun_point(number, ends_routine);
       co_return jump;
     } catch (SqlError& error) {
       if (!allows_rerun(number, error)) throw;

@@ -94,8 +94,9 @@ class Interpreter {
   // The subclass can undo the steps of a transaction that follows COMMIT or ROLLBACK, and have them
   // run again. This returns a number for the point before the next statement, or 0 to refuse.
   virtual uint64_t try_set_rerun_point() { return 0; }
-  // Precedes the end of that statement's list, and can throw an error that causes a rerun.
-  virtual void remove_rerun_point(uint64_t /*number*/) {}
+  // Precedes the end of that statement's list, and can throw an error that causes a rerun. With
+  // `ends_routine`, that list is the routine's body.
+  virtual void remove_rerun_point(uint64_t /*number*/, bool /*ends_routine*/) {}
   [[nodiscard]] virtual bool allows_rerun(uint64_t /*number*/, const SqlError& /*error*/) const {
     return false;
   }

@@ -70,6 +70,7 @@ SHARING_FORMS = {
         BEGIN {INCREMENT}; RAISE 'undone'; EXCEPTION WHEN raise_exception THEN NULL; END;
         PERFORM count(*) FROM gates; {INCREMENT}; {PASS_GATE}; END $$""",
     "after_commit": f"DO $$ BEGIN COMMIT; {INCREMENT}; {PASS_GATE}; COMMIT; END $$",
+    "after_the_last_commit": f"DO $$ BEGIN COMMIT; {INCREMENT}; {PASS_GATE}; END $$",
     "cached_sequence":
         f"{INCREMENT}; INSERT INTO numbers VALUES (nextval('cached_numbers')); {PASS_GATE}",
 }
@@ -182,6 +183,14 @@ def test_statement_group_shares_the_lock(ledger):
         extract_rows(connection.exchange_messages(*map(encode_statement, statements), SYNC))
 
     check_shared_lock(ledger, send_pipeline)
+
+
+def test_statement_after_a_committing_routine_has_the_mutex(ledger):
+    messages = [encode_statement(text) for text in (
+        f"DO $$ BEGIN {DEPOSIT}; COMMIT; {DEPOSIT}; END $$",
+        "SELECT balance FROM accounts WHERE id = 1")]
+    connection = ledger.open_wire_connection()
+    assert extract_rows(connection.exchange_messages(*messages, SYNC)) == [("2",)]
 
 
 def test_reserved_id_shares_the_lock_and_outlasts_a_rerun(ledger):

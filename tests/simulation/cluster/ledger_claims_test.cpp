@@ -158,9 +158,10 @@ TEST_F(LedgerClaims, TransactionAfterACommitRunsAgainForALockProbe) {
 
 TEST_F(LedgerClaims, WindowDoesNotOutlastItsRerunPoint) {
   EXPECT_EQ(cluster_.run_query(client_, R"(DO $$ BEGIN
+      PERFORM deposit();
       IF true THEN COMMIT; PERFORM deposit(); END IF; PERFORM FROM wallets; END $$)"),
             "");
-  EXPECT_EQ(cluster_.run_with_retries(kRead), "1");
+  EXPECT_EQ(cluster_.run_with_retries(kRead), "2");
 }
 
 TEST_F(LedgerClaims, RerunKeepsTheReservedId) {

@@ -119,8 +119,13 @@ uint64_t SessionInterpreter::try_set_rerun_point() {
   return number;
 }
 
-void SessionInterpreter::remove_rerun_point(uint64_t number) {
-  session_.transaction.get_speculation().remove_rerun_point(number);
+void SessionInterpreter::remove_rerun_point(uint64_t number, bool ends_routine) {
+  TransactionSpeculation& speculation = session_.transaction.get_speculation();
+  // No step that could need a rerun precedes such a commit.
+  if (ends_routine && speculation.is_rerun_point(number) &&
+      session_.statement->outer->precedes_commit && block_.can_commit_in_statement())
+    return speculation.close_window();
+  speculation.remove_rerun_point(number);
 }
 
 bool SessionInterpreter::allows_rerun(uint64_t number, const SqlError& error) const {

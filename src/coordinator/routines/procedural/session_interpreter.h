@@ -47,7 +47,7 @@ class SessionInterpreter final : public Interpreter {
   Task<> report_raise(Raise::Level level, SqlError& report) override;
   [[nodiscard]] std::string format_call_stack() const override;
   uint64_t try_set_rerun_point() override;
-  void remove_rerun_point(uint64_t number) override;
+  void remove_rerun_point(uint64_t number, bool ends_routine) override;
   [[nodiscard]] bool allows_rerun(uint64_t number, const SqlError& error) const override;
   Task<> undo_run(const SqlError& error) override;
   Task<SqlResult> run_command(const SqlCommand& command, size_t max_row_count) override;
