@@ -81,4 +81,3 @@ The random simulation passed 3,000 seeds. Each of the 13 mutations fails its dir
   1. A commit, and a release without one, carries a fresh bound. A client gets nothing until the commit timestamps that it reveals are stable.
   2. Snapshots, feeds and the horizon use stable values. Delete snapshot rounds, announcements and the workers' wall clocks.
   3. Reads run at the hint, beside their round. Delete confirmation rounds.
-  4. Caches are validated by the catalog timestamp. Delete definition leases.

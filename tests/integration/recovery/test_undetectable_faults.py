@@ -7,7 +7,7 @@ import time
 import pytest
 
 from harness.preload import build_clock_fault_environment, set_clock_offsets
-from harness.promises import check_promise, intermittent_bug, known_bug
+from harness.promises import check_promise, known_bug
 from harness.session import retry_query
 from integration.recovery.test_copied_directories import (
     commit_after_copies, start_cluster_with_table,
@@ -74,7 +74,8 @@ def test_isolated_abandoned_workers_confirm_commits(start_partitioned_cluster, w
     pytest.param("SET LOCAL ROLE clerk; SELECT 0", "DROP ROLE clerk", id="role"),
     pytest.param("SET LOCAL ROLE clerk; SELECT (nextval('ids') > 1000)::int",
                  "SELECT setval('ids', 1000)", id="sequence_of_ordinary_role"),
-    pytest.param("SELECT (nextval('ids') > 1000)::int", "SELECT setval('ids', 1000)", id="sequence"),
+    pytest.param("SELECT (nextval('ids') > 1000)::int", "SELECT setval('ids', 1000)",
+                 id="sequence"),
 ])
 def test_stopped_clocks_extend_lease(
         start_partitioned_cluster, tmp_path, monkeypatch, query, change):
