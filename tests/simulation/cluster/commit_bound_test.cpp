@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "replication/replication.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
 #include "transaction/messages.pb.h"
 
@@ -24,6 +25,20 @@ class CommitBound : public testing::Test {
   // Takes a snapshot in `reader_` that is above all earlier bounds, and that reaches no shard.
   void open_snapshot() {
     simulator_.run_for(10ms);
+    ASSERT_EQ(cluster_.run_query(reader_, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), "1");
+  }
+  // The same above the hints of the next requests too.
+  void open_future_snapshot() {
+    simulator_.run_for(10ms);
+    const Account& third = *std::ranges::find_if(cluster_.accounts, [&](const Account& account) {
+      return account.primary != first_.primary && account.primary != second_.primary;
+    });
+    // The error makes this clock stable, and logs nothing that would raise those of the followers.
+    // A greater offset would wait for ceilings, and meanwhile spread through the heartbeats.
+    cluster_.raise_worker_clock(*third.primary, 30ms);
+    ASSERT_EQ(cluster_.run_query(
+                  reader_, fmt::format("SELECT 1 / balance FROM accounts WHERE id = {}", third.id)),
+              "error 22012");
     ASSERT_EQ(cluster_.run_query(reader_, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), "1");
   }
   // Expects that only the snapshots after open_snapshot have the deposit on `first_`.
@@ -66,9 +81,7 @@ TEST_F(CommitBound, CommitFollowsASnapshotAfterItsLastStatement) {
 }
 
 TEST_F(CommitBound, AutocommitStatementFollowsASnapshot) {
-  cluster_.raise_worker_clock(*second_.primary, 1h);
-  ASSERT_EQ(cluster_.run_query(open_client(cluster_, 1), make_deposit(second_)), "");
-  open_snapshot();
+  open_future_snapshot();
   ASSERT_EQ(cluster_.run_query(writer_, make_deposit(first_)), "");
   expect_deposit_after_snapshot();
 }
@@ -97,7 +110,7 @@ TEST_P(ReleaseBound, WaitingWriteFollowsASnapshotBeforeTheRelease) {
                                      release.ends_with(" s") ? "SAVEPOINT s;" : "", first_.id)),
       "0");
   const Reply deposit = ScenarioCluster::start_query(writer_, make_deposit(first_));
-  open_snapshot();
+  open_future_snapshot();
   ASSERT_FALSE(deposit->has_value());
   if (release.empty()) {
     other_writer_.close_session();
@@ -167,18 +180,24 @@ TEST_F(CommitBound, PredecessorOfAnEarlyReleaseIsInLaterSnapshots) {
 }
 
 TEST_F(CommitBound, WriteThatFindsNoRowIsRepeatedAtTheBound) {
-  // Its bound is above the hint of coordinator 0, and within the ceiling of `first_.primary`.
-  cluster_.raise_worker_clock(*second_.primary, 40ms);
-  ASSERT_EQ(cluster_.run_query(reader_, make_deposit(second_)), "");
+  constexpr int kStatementCount = 5;
   int request_count = 0;
   cluster_.tap.add_listener([&](const TappedFrame& frame) {
     const auto request = frame.parse_request<proto::ExecuteRequest>();
-    request_count += request && request->has_locking() ? 1 : 0;
+    request_count += request && request->has_locking() && !request->run_program().commits() ? 1 : 0;
   });
-  EXPECT_EQ(cluster_.run_query(writer_, "BEGIN; DELETE FROM accounts WHERE id = 0 AND balance = 7"),
-            "");
-  EXPECT_EQ(request_count, 2);
-  EXPECT_EQ(cluster_.run_query(writer_, "COMMIT"), "");
+  for (int count = 0; count < kStatementCount; ++count) {
+    // The bound is above the hint of coordinator 0, unless a background round has intervened, and
+    // within the ceiling of `first_.primary`.
+    cluster_.raise_worker_clock(*second_.primary, 40ms);
+    ASSERT_EQ(cluster_.run_query(reader_, make_deposit(second_)), "");
+    ASSERT_EQ(
+        cluster_.run_query(writer_, "BEGIN; DELETE FROM accounts WHERE id = 0 AND balance = 7"),
+        "");
+    ASSERT_EQ(cluster_.run_query(writer_, "COMMIT"), "");
+    simulator_.run_for(50ms);
+  }
+  EXPECT_GT(request_count, kStatementCount);
 }
 
 TEST_F(CommitBound, WriteBelowTheBoundAppliesOnce) {
@@ -267,7 +286,17 @@ TEST_P(FormerPrimary, AnswersNothingAfterItsSuccessorHasGrantedALock) {
   former.pause_process();
   stale_coordinator.pause_process();
   const Duration pause_time = simulator_.get_elapsed_time();
-  simulator_.run_for(1s);
+  bool has_fence = false;
+  cluster_.tap.add_listener([&](const TappedFrame& frame) {
+    const auto request = frame.parse_request<proto::ReplicationRequest>();
+    has_fence |= request && !request->fences().empty();
+  });
+  ASSERT_TRUE(simulator_.run_until([&] { return has_fence; }));
+  const std::string primary_query =
+      fmt::format("SELECT primary_worker FROM tessera_shards WHERE shard_id = {}", first_.shard_id);
+  while (cluster_.run_query(reader_, primary_query) == former.get_name()) simulator_.run_for(1ms);
+  // The leader would make the successor's clock stable.
+  for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
   ASSERT_EQ(cluster_.run_query(reader_, "BEGIN; SELECT id FROM accounts WHERE id = 0 FOR UPDATE"),
             "0");
   for (SimulatedProcess* process : {&former, &stale_coordinator})

@@ -88,12 +88,13 @@ class DriverTest : public testing::Test {
   void accept_request(ShardId shard_id) { take_call(shard_id).send_response(make_response()); }
   // Starts a statement that consists of one locking request.
   Outcome start_write(std::initializer_list<ShardId> shard_ids,
-                      const StatementOptions& options = {}) {
+                      const StatementOptions& options = {}, bool is_keyed = false) {
     savepoint_id_ = transaction_->begin_attempt();
     transaction_->begin_statement(options);
     ShardRequest request{.program = "write",
                          .relation = {kFirstUserRelationId, 1},
                          .takes_locks = true,
+                         .is_keyed = is_keyed,
                          .is_whole_statement = true};
     for (const ShardId shard_id : shard_ids) request.shards.push_back({.shard_id = shard_id});
     return start_task(read_stream(*transaction_, std::move(request)));
@@ -124,6 +125,18 @@ class DriverTest : public testing::Test {
   std::unique_ptr<DistributedTransaction> transaction_;
   uint32_t savepoint_id_ = 0;
 };
+
+TEST_F(DriverTest, CommittingWriteCarriesAFreshBound) {
+  quorum_.set_paused(true);
+  const Outcome write = start_write({0}, {.is_last_statement = true}, /*is_keyed=*/true);
+  EXPECT_EQ(poll_outcome(write), "pending");
+  EXPECT_EQ(get_primary(0).count_calls<proto::ExecuteRequest>(), 0);
+  quorum_.values.timestamp = 100;
+  quorum_.set_paused(false);
+  const auto call = take_call(0);
+  EXPECT_TRUE(call.request.run_program().commits());
+  EXPECT_EQ(call.request.min_timestamp(), 100);
+}
 
 TEST_F(DriverTest, WriteCountsOnceItsPrimaryCoversTheBound) {
   quorum_.values.timestamp = 100;
