@@ -167,7 +167,8 @@ void FaultInjector::run_with_faults(Duration duration) {
 }
 
 void FaultInjector::inspect_frame(const TappedFrame& frame) {
-  if (!is_running_ || frame.source.get_name() == "replayer") return;
+  if (!is_running_ || frame.source.get_name() == "replayer" || frame.source.get_name() == "sender")
+    return;
   const bool is_commit_step =
       frame.is_request<proto::PrepareRequest>() || frame.is_request<proto::CommitRequest>() ||
       frame.is_request<proto::FinishRequest>() || frame.frame.payload.size() > kLargeFrameSize;

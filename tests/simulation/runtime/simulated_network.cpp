@@ -217,6 +217,12 @@ void SimulatedNetwork::reset_connections(const SimulatedProcess& process) {
   }
 }
 
+void SimulatedNetwork::notify_readers(const SimulatedProcess& process) {
+  for (const EndpointPointer& endpoint : get_endpoints()) {
+    if (endpoint->process == &process) notify_observer(endpoint, &StreamObserver::handle_readable);
+  }
+}
+
 void SimulatedNetwork::close_endpoints(const SimulatedProcess& process) {
   for (const auto& [address, listener] : listeners_) {
     if (&listener->loop.get_process() == &process) listener->is_open = false;

@@ -29,6 +29,8 @@ class SimulatedNetwork {
   // Retries the delivery of stalled segments.
   void resume_deliveries();
   void reset_connections(const SimulatedProcess& process);
+  // Tells each stream of `process` that it can be readable.
+  void notify_readers(const SimulatedProcess& process);
   // Closes the listeners and streams of a process that has crashed.
   void close_endpoints(const SimulatedProcess& process);
 

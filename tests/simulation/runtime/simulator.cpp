@@ -86,6 +86,14 @@ void SimulatedProcess::resume_process() {
   for (auto& loop : loops_) loop->schedule_iteration();
 }
 
+void SimulatedProcess::resume_with_stopped_clocks(Duration duration) {
+  monotonic_clock_offset_ -= duration;
+  shift_wall_clock(-duration);
+  resume_process();
+  // The notifications of the pause have times that the clock has not reached now.
+  simulator_.network_->notify_readers(*this);
+}
+
 Simulator::Simulator(uint64_t seed, SimulatorOptions options)
     : options_(options),
       random_(seed),

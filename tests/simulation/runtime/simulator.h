@@ -90,11 +90,7 @@ class SimulatedProcess : public Runtime {
   void pause_process();
   void resume_process();
   // Like a hypervisor's pause of `duration`, which the monotonic and wall clocks omit.
-  void resume_with_stopped_clocks(Duration duration) {
-    monotonic_clock_offset_ -= duration;
-    shift_wall_clock(-duration);
-    resume_process();
-  }
+  void resume_with_stopped_clocks(Duration duration);
   // The delays survive a restart.
   void set_delays(const ProcessDelays& delays) { delays_ = delays; }
   void shift_wall_clock(Duration offset) {
