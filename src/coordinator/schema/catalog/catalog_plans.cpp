@@ -143,9 +143,10 @@ CatalogPlans::CatalogPlans() {
       "ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = $1 "
       "WHERE stored.descriptor < $1");
   select_map_version = plan_text(query + " WHERE database_oid = -4 AND schema = '' AND name = ''");
-  // Releases up to 0.8 have left a row under each of -5 and -7.
+  // Releases up to 0.8 have left a row under each of -5 and -7, and -8 is that of
+  // backup_records.cpp.
   append_to_change_log = plan_text(R"(
-      INSERT INTO tessera_catalog AS stored VALUES (-8, '', '', $2::bytea), (-8, $5::text, '', $1::bytea)
+      INSERT INTO tessera_catalog AS stored VALUES (-9, '', '', $2::bytea), (-9, $5::text, '', $1::bytea)
       ON CONFLICT (database_oid, schema, name) DO UPDATE SET descriptor = CASE
         WHEN stored.schema <> '' OR stored.descriptor < $3::bytea THEN excluded.descriptor
         ELSE decode(lpad((encode(substr(stored.descriptor, 1, 20), 'escape')::int8 +
@@ -154,9 +155,9 @@ CatalogPlans::CatalogPlans() {
                     greatest(20, length(stored.descriptor) + length($1) - $4::int4) + 1) END
       RETURNING schema, substr(descriptor, 1, 20))");
   select_change_log =
-      plan_text("SELECT schema, descriptor FROM tessera_catalog WHERE database_oid = -8");
+      plan_text("SELECT schema, descriptor FROM tessera_catalog WHERE database_oid = -9");
   delete_pending_change = plan_text(
-      "DELETE FROM tessera_catalog WHERE database_oid = -8 AND schema = $1 AND name = ''");
+      "DELETE FROM tessera_catalog WHERE database_oid = -9 AND schema = $1 AND name = ''");
   insert_uncommitted_sequence = plan_text(
       "INSERT INTO tessera_catalog VALUES (-6, $1::int8::text, "
       "$2::int8::text || ' ' || $3::int8::text || ' ' || $4::int8::text, '') "
