@@ -14,5 +14,5 @@
 
 **Tests:** `ChangeStream.SingleClockStepInvalidatesNoCurrentSlot`, `ChangeStream.ConsecutiveClockStepsInvalidateNoCurrentSlot` and `ChangeStream.RepeatedClockStepsKeepNoLaggingSlot`.
 
-**Open, a regression of 10691346:** Steps during an outage of the controllers count 30 s after their return, also if the client had confirmed commits after those steps (`test_steps_during_outage_count_as_lag_later`).
-It was found too late for an attempt. A fix must store the wall time of each confirmation. The old bug, a wrong order of commits, was worse.
+**A regression of 10691346:** Steps during an outage of the controllers counted 30 s after their return, also if the client had confirmed commits after those steps (`test_steps_during_outage_count_as_lag_later`).
+The [timestamp quorum](../timestamp-quorum.md) has fixed it: commit timestamps follow a step without a controller.

@@ -79,7 +79,6 @@ def test_slot_retains_versions_of_other_database(start_cluster):
     check_promise(size < loaded_size / 10, f"expected a tenth of {loaded_size} bytes; got {size}")
 
 
-@known_bug
 @pytest.mark.exclusive
 def test_steps_during_outage_count_as_lag_later(start_cluster, tmp_path):
     """FEED-10: clock steps from before a client's last confirmation never count as its lag."""

@@ -400,6 +400,7 @@ TEST_F(ControllerTest, RestoredMetadataDoesNotReviveAReplacedWorker) {
 }
 
 TEST_F(ControllerTest, HorizonTrailsAJumpOfAllClocks) {
+  cluster_.start_quorum_members();
   simulator_.run_for(15s);
   const Timestamp snapshot = worker_.process->get_loop(0).get_wall_time();
   for (const TestNode* worker : cluster_.workers) worker->process->shift_wall_clock(1h);
@@ -410,6 +411,7 @@ TEST_F(ControllerTest, HorizonTrailsAJumpOfAllClocks) {
 }
 
 TEST_F(ControllerTest, HoldsTheHorizonBelowLiveSnapshots) {
+  cluster_.start_quorum_members();
   EventLoop& worker_loop = worker_.process->get_loop(0);
   const Timestamp snapshot = worker_loop.get_wall_time();
   cluster_.coordinator->oldest_snapshot = snapshot;
@@ -429,6 +431,7 @@ TEST_F(ControllerTest, HoldsTheHorizonBelowLiveSnapshots) {
 }
 
 TEST_F(ControllerTest, VacuumHorizonTrailsTheOldestReport) {
+  cluster_.start_quorum_members();
   EventLoop& worker_loop = worker_.process->get_loop(0);
   simulator_.run_for(15s);
   const Timestamp start_timestamp = worker_loop.get_wall_time();

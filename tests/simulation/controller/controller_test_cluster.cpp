@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "metadata/admin_client.h"
+#include "metadata/quorum/quorum_member.h"
 #include "transaction/messages.pb.h"
 
 namespace tessera {
@@ -113,6 +114,7 @@ void ControllerTestCluster::start_node(TestNode& node, const std::string& host) 
                             .supported_versions = supported_versions};
   RpcServer& server =
       process.own_object(create_rpc_server(process, options.listen_address, options.cluster_name));
+  node.server = &server;
   node.client = &process.own_object(create_cluster_client(process, server, node.role, options));
   for (size_t index = 0; index < kLoopCount; ++index) {
     node.client->add_reporter(
@@ -129,6 +131,22 @@ void ControllerTestCluster::start_node(TestNode& node, const std::string& host) 
     EXPECT_GT(view.get_map().version, std::exchange(previous_version, view.get_map().version));
     check_map(view.get_map());
   });
+}
+
+void ControllerTestCluster::start_quorum_members() {
+  for (TestNode& node : nodes) {
+    SimulatedProcess& process = *node.process;
+    process.own_object(std::make_unique<QuorumMember>(
+        process, *node.server,
+        node.role == NodeRole::kWorker ? &process.get_file_system() : nullptr));
+    for (size_t index = 0; index < kLoopCount; ++index) {
+      RpcNode& rpc_node = node.server->get_node(index);
+      rpc_node.register_handler<proto::ShardCeilingRequest>(
+          [&rpc_node](const proto::ShardCeilingRequest& /*request*/, RpcCaller caller) {
+            rpc_node.send_response(caller, proto::ShardCeilingResponse());
+          });
+    }
+  }
 }
 
 void ControllerTestCluster::check_map(const ClusterMap& map) {

@@ -23,6 +23,7 @@ struct TestNode {
   SimulatedProcess* process = nullptr;
   // Valid while the process is running.
   ClusterClient* client = nullptr;
+  RpcServer* server = nullptr;
   // The values that it reports. They survive restarts.
   std::string zone{};
   bool is_lagging = false;
@@ -51,6 +52,8 @@ class ControllerTestCluster {
 
   // The node listens on `host`, which defaults to `name`.
   TestNode& add_node(const std::string& name, NodeRole role, std::string host = "");
+  // Runs a member of the timestamp quorum in the current process of each node.
+  void start_quorum_members();
   // Returns the leader's answer, or an empty status if there is no leader.
   proto::ClusterStatusResponse fetch_status();
   // Sends `heartbeat` to the leader from a process that is not a node.

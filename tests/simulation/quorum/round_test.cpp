@@ -169,6 +169,20 @@ TEST(QuorumClock, HintFollowsTheMedianMember) {
   EXPECT_LE(cluster.fetch_bound(0).value().timestamp, hint);
 }
 
+TEST(QuorumClock, HintCoversTheBoundOfAQueuedRound) {
+  QuorumTestCluster cluster(1, 5);
+  Client& other_client = cluster.clients[1];
+  other_client.get_loop().spawn_task(request_rounds(other_client, 200us, RoundPriority::kNormal));
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(cluster.fetch_bound(0));
+  cluster.clients[0].process->set_delays({.network = 3ms});
+  int low_hint_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    const Timestamp hint = cluster.clients[0].quorum->compute_hint();
+    low_hint_count += hint < cluster.fetch_bound(0).value().timestamp ? 1 : 0;
+  }
+  EXPECT_LT(low_hint_count, 30);
+}
+
 TEST(QuorumClock, TimestampsThatAreAheadReturnToTheWallClockUnderLoad) {
   QuorumTestCluster cluster(1, 5);
   set_latency(cluster, 500us);

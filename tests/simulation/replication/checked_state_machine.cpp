@@ -103,6 +103,8 @@ void CheckedStateMachine::defer_entry(std::string payload) {
 }
 
 bool CheckedStateMachine::serve_read() {
+  // The wall time stands in for a coordinator's hint.
+  clock_.observe_timestamp(loop_.get_wall_time());
   const Timestamp timestamp = clock_.generate_timestamp();
   if (is_primary() && replica_.has_shared_lease(timestamp)) {
     EXPECT_TRUE(replica_.has_lease(0)) << "the shared lease outlasts that of shard " << shard_id_;
