@@ -75,6 +75,7 @@ def test_two_members_stop_nothing_without_controllers(start_partitioned_cluster)
 def test_coordinator_without_a_majority_of_members_refuses(start_partitioned_cluster):
     """P6: a coordinator that reaches the shard, but only two members, reads and commits nothing."""
     cluster, session, members = start_cluster_with_account(start_partitioned_cluster)
+    cluster.kill_nodes(*cluster.list_nodes("controller"))
     cluster.block_links(["coordinator-1"], members)
     assert session.try_query(BALANCE_QUERY).sqlstate == "40001"
     assert session.try_query(DEPOSIT).sqlstate == "40001"
