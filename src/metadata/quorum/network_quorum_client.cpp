@@ -1,9 +1,6 @@
 #include <algorithm>
 #include <array>
 #include <bitset>
-#include <cstdlib>
-#include <fstream>
-#include <string>
 #include <vector>
 
 #include "metadata/quorum/median_clock.h"
@@ -33,39 +30,12 @@ constexpr Duration kSealCallTimeout = 1s;
 // A member whose connection has this backlog gets no further requests.
 constexpr size_t kMaxMemberBacklogBytes = size_t{64} << 10;
 
-// For measurements; see journal/timestamp-quorum.md.
-struct Variant {
-  // The member's monitor thread answers, over a socket of its own.
-  bool uses_monitor_thread = false;
-  bool asks_all_members = false;
-  // Only the first loop of a process talks to the members.
-  bool is_per_process = false;
-  int interval_percent = 50;
-  int min_interval_microseconds = 20;
-};
-
-// The file that TESSERA_QUORUM_VARIANT_FILE names has the five fields as numbers.
-Variant read_variant() {
-  Variant variant;
-  static const char* const kPath = std::getenv("TESSERA_QUORUM_VARIANT_FILE");
-  if (kPath == nullptr) return variant;
-  std::ifstream(kPath) >> variant.uses_monitor_thread >> variant.asks_all_members >>
-      variant.is_per_process >> variant.interval_percent >> variant.min_interval_microseconds;
-  return variant;
-}
-
-class NetworkQuorumClient;
-NetworkQuorumClient* process_client = nullptr;
-
 class NetworkQuorumClient final : public QuorumClient {
  public:
   explicit NetworkQuorumClient(RpcNode& rpc_node);
 
   void set_state(const proto::QuorumState& state) override;
-  void set_local_member(QuorumMember& member) override {
-    local_member_ = &member;
-    if (process_client == nullptr) process_client = this;
-  }
+  void set_local_member(QuorumMember& member) override { local_member_ = &member; }
   RoundNumber request_round(RoundPriority priority) override;
   [[nodiscard]] std::optional<QuorumValues> find_bound(RoundNumber round_number) const override;
   [[nodiscard]] Timestamp compute_hint() const override;
@@ -107,10 +77,6 @@ class NetworkQuorumClient final : public QuorumClient {
   MemberSet select_recipients(TimePoint now);
   void send_round();
   void update_hint_margin(Duration queueing_delay);
-  void update_variant(TimePoint now);
-  // Runs on the loop of `process_client`.
-  Task<> relay_round(NetworkQuorumClient& origin, RoundNumber number, QuorumValues proposal,
-                     RoundPriority priority);
   void handle_reply(const proto::QuorumRoundReply& reply);
   void finish_round(const Round& round, TimePoint now);
   // Seals the other members too, so that a replacement ends without the controller.
@@ -118,8 +84,6 @@ class NetworkQuorumClient final : public QuorumClient {
   void send_seals();
 
   RpcNode& rpc_node_;
-  Variant variant_;
-  TimePoint next_variant_time_;
   QuorumMember* local_member_ = nullptr;
   proto::QuorumState state_;
   // Parallel to the members of `state_`.
@@ -244,8 +208,7 @@ void NetworkQuorumClient::update_hint_margin(Duration queueing_delay) {
 }
 
 Duration NetworkQuorumClient::get_round_interval() const {
-  return std::max({shortest_round_ * variant_.interval_percent / 100, load_interval_,
-                   kMinRoundInterval * variant_.min_interval_microseconds / 20});
+  return std::max({shortest_round_ / 2, load_interval_, kMinRoundInterval});
 }
 
 Duration NetworkQuorumClient::get_retry_delay() const {
@@ -291,8 +254,7 @@ void NetworkQuorumClient::send_round_if_due() {
 }
 
 NetworkQuorumClient::MemberSet NetworkQuorumClient::select_recipients(TimePoint now) {
-  if (!variant_.asks_all_members && now < next_full_round_time_ &&
-      now - progress_time_ < get_retry_delay() && !is_urgent_ &&
+  if (now < next_full_round_time_ && now - progress_time_ < get_retry_delay() && !is_urgent_ &&
       next_round_ > first_partial_round_ && fastest_members_.any()) {
     return fastest_members_;
   }
@@ -300,40 +262,8 @@ NetworkQuorumClient::MemberSet NetworkQuorumClient::select_recipients(TimePoint 
   return MemberSet().set();
 }
 
-void NetworkQuorumClient::update_variant(TimePoint now) {
-  if (now < next_variant_time_) return;
-  next_variant_time_ = now + 500ms;
-  variant_ = read_variant();
-  for (int index = 0; index < state_.generation().members_size(); ++index) {
-    const proto::QuorumProcess& member = state_.generation().members(index);
-    peers_[index] = &rpc_node_.get_peer(
-        member.address(),
-        variant_.uses_monitor_thread ? kMonitorLoopIndex : loop_selector_ % member.loop_count());
-  }
-}
-
-Task<> NetworkQuorumClient::relay_round(NetworkQuorumClient& origin, RoundNumber number,
-                                        QuorumValues proposal, RoundPriority priority) {
-  const TimePoint deadline = loop_.get_time() + 1s;
-  request_stability(proposal, priority);
-  const auto bound = co_await wait_for_bound(request_round(priority), deadline);
-  if (!bound || !co_await wait_until_stable(proposal, deadline)) co_return;
-  const TimePoint now = loop_.get_time();
-  origin.loop_.post_callback([&origin, number, bound, now, stable_values = stable_values_,
-                              wall_time = median_clock_.estimate_wall_time(now)] {
-    Round& round = origin.get_slot(number).round;
-    if (round.number != number || number <= origin.finished_round_) return;
-    for (size_t index = 0; index < origin.peers_.size(); ++index)
-      origin.median_clock_.add_sample(index, wall_time, now, now);
-    round.highest_values = *bound;
-    round.lowest_values = stable_values;
-    origin.finish_round(round, origin.loop_.get_time());
-  });
-}
-
 void NetworkQuorumClient::send_round() {
   const TimePoint now = loop_.get_time();
-  update_variant(now);
   if (finished_round_ + 1 == next_round_) progress_time_ = now;
   last_send_time_ = now;
   const Timestamp wall_time = median_clock_.estimate_wall_time(now);
@@ -350,13 +280,6 @@ void NetworkQuorumClient::send_round() {
                             .has_clock_estimate = wall_time != 0,
                             .recipients = recipients,
                             .lowest_values = {kMaxTimestamp, kMaxTimestamp}};
-  if (variant_.is_per_process && local_member_ != nullptr && process_client != this) {
-    process_client->loop_.post_callback([this, number, proposal = last_proposal_, is_urgent] {
-      process_client->loop_.spawn_task(process_client->relay_round(
-          *this, number, proposal, is_urgent ? RoundPriority::kUrgent : RoundPriority::kNormal));
-    });
-    return;
-  }
   proto::QuorumRoundRequest request;
   request.set_generation_number(get_generation_number());
   request.set_round_number(number);
