@@ -25,9 +25,12 @@ constexpr RoundNumber kInitialFullRoundCount = 16;
 constexpr Duration kShortestRoundLifetime = 1s;
 // Bounds how far load moves timestamps ahead of the wall clocks.
 constexpr Duration kMaxQueueingMargin = 20ms;
+// If no round has ended for this long, rounds also go to the members' monitor loops. Those have
+// sockets of their own, so they wait neither for a busy loop nor behind large messages.
+constexpr Duration kRoundStallDuration = 100ms;
 constexpr Duration kSealRetryDelay = 50ms;
 constexpr Duration kSealCallTimeout = 1s;
-// A member whose connection has this backlog gets no further requests.
+// A connection that has this backlog gets no further requests.
 constexpr size_t kMaxMemberBacklogBytes = size_t{64} << 10;
 
 class NetworkQuorumClient final : public QuorumClient {
@@ -82,6 +85,8 @@ class NetworkQuorumClient final : public QuorumClient {
   // Seals the other members too, so that a replacement ends without the controller.
   void handle_seal(const proto::QuorumState& seal);
   void send_seals();
+  void send_request(int member_index, const proto::QuorumRoundRequest& request, bool is_urgent,
+                    TimePoint now);
 
   RpcNode& rpc_node_;
   QuorumMember* local_member_ = nullptr;
@@ -293,12 +298,24 @@ void NetworkQuorumClient::send_round() {
     if (local_member_ != nullptr && request.process_id() == local_member_->get_process_id() &&
         local_member_->try_answer_round(loop_, request, local_reply)) {
       has_local_reply = true;
-    } else if (peers_[index]->get_queued_byte_count() <= kMaxMemberBacklogBytes) {
-      if (is_urgent) loop_.expedite_next_message();
-      peers_[index]->send_message(request);
+    } else {
+      send_request(index, request, is_urgent, now);
     }
   }
   if (has_local_reply) handle_reply(local_reply);
+}
+
+void NetworkQuorumClient::send_request(int member_index, const proto::QuorumRoundRequest& request,
+                                       bool is_urgent, TimePoint now) {
+  const auto try_send = [&](RpcPeer& peer) {
+    if (peer.get_queued_byte_count() > kMaxMemberBacklogBytes) return false;
+    if (is_urgent) loop_.expedite_next_message();
+    peer.send_message(request);
+    return true;
+  };
+  if (try_send(*peers_[member_index]) && now - progress_time_ < kRoundStallDuration) return;
+  try_send(
+      rpc_node_.get_peer(state_.generation().members(member_index).address(), kMonitorLoopIndex));
 }
 
 void NetworkQuorumClient::handle_reply(const proto::QuorumRoundReply& reply) {
