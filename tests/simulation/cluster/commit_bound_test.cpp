@@ -17,18 +17,22 @@ using Reply = ScenarioCluster::Reply;
 class CommitBound : public testing::Test {
  protected:
   CommitBound() {
-    // No catalog lookup may advance a clock during a scenario.
+    // Neither the coordinators' first background work nor a catalog lookup may advance a clock
+    // during a scenario.
+    simulator_.run_for(2500ms);
     for (SqlClient* client : {&writer_, &other_writer_, &reader_})
       EXPECT_EQ(cluster_.run_query(*client, make_balance_query(first_)), "0");
   }
 
   // Takes a snapshot in `reader_` that is above all earlier bounds, and that reaches no shard.
   void open_snapshot() {
+    crash_controllers();
     simulator_.run_for(10ms);
     ASSERT_EQ(cluster_.run_query(reader_, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), "1");
   }
   // The same above the hints of the next requests too.
   void open_future_snapshot() {
+    crash_controllers();
     simulator_.run_for(10ms);
     const Account& third = *std::ranges::find_if(cluster_.accounts, [&](const Account& account) {
       return account.primary != first_.primary && account.primary != second_.primary;
@@ -57,8 +61,12 @@ class CommitBound : public testing::Test {
       simulator_.schedule_event(0s, [this] { cluster_.coordinators[0].process.pause_process(); });
     });
   }
-  void crash_quorum_majority() {
+  // The leader makes the workers' clocks stable, and raises them to the stable timestamp.
+  void crash_controllers() {
     for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
+  }
+  void crash_quorum_majority() {
+    crash_controllers();
     cluster_.coordinators[1].process.crash_process();
     for (SimulatedProcess* follower : first_.followers)
       simulator_.partition_processes(cluster_.coordinators[0].process, *follower);
@@ -295,8 +303,7 @@ TEST_P(FormerPrimary, AnswersNothingAfterItsSuccessorHasGrantedALock) {
   const std::string primary_query =
       fmt::format("SELECT primary_worker FROM tessera_shards WHERE shard_id = {}", first_.shard_id);
   while (cluster_.run_query(reader_, primary_query) == former.get_name()) simulator_.run_for(1ms);
-  // The leader would make the successor's clock stable.
-  for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
+  crash_controllers();
   ASSERT_EQ(cluster_.run_query(reader_, "BEGIN; SELECT id FROM accounts WHERE id = 0 FOR UPDATE"),
             "0");
   for (SimulatedProcess* process : {&former, &stale_coordinator})
