@@ -135,6 +135,7 @@ INSTANTIATE_TEST_SUITE_P(Releases, ReleaseBound,
                                          ""));
 
 TEST_F(CommitBound, AcknowledgedCommitIsStable) {
+  crash_controllers();
   cluster_.raise_worker_clock(*first_.primary, 1h);
   simulator_.block_link(cluster_.coordinators[1].process, *first_.primary);
   // The round for the commit timestamp would otherwise overtake the reader's.
@@ -149,6 +150,7 @@ class RevealedCommit : public CommitBound,
                        public testing::WithParamInterface<std::pair<const char*, const char*>> {};
 
 TEST_P(RevealedCommit, IsInLaterSnapshotsAlthoughItsCoordinatorIsPaused) {
+  crash_controllers();
   const std::string id =
       cluster_.run_query(writer_, "BEGIN;" + make_deposit(first_) + "SELECT txid_current()");
   cluster_.raise_worker_clock(*first_.primary, 1h);
@@ -171,6 +173,7 @@ INSTANTIATE_TEST_SUITE_P(
                     std::pair("SELECT txid_status({})", "committed")));
 
 TEST_F(CommitBound, PredecessorOfAnEarlyReleaseIsInLaterSnapshots) {
+  crash_controllers();
   ASSERT_EQ(cluster_.run_query(writer_, "BEGIN;" + make_deposit(first_)), "");
   const Reply update = ScenarioCluster::start_query(reader_, "BEGIN;" + make_deposit(first_));
   simulator_.run_for(10ms);

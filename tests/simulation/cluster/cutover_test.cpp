@@ -10,6 +10,7 @@
 
 #include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
+#include "transaction/messages.pb.h"
 #include "simulation/environment.h"
 #include "worker/worker.h"
 
@@ -856,22 +857,28 @@ TEST(Cutover, AutocommitInsertIntoTwoMovingShardsIsAtomic) {
       fmt::format("INSERT INTO accounts VALUES ({}, 1, ''), ({}, 1, '')", first.id, second.id);
   ASSERT_EQ(cluster.run_query(client, insert), "error 23505");
   ASSERT_EQ(cluster.run_with_retries("DELETE FROM accounts"), "");
-  // The coordinator's map stays stale until it has sent the statement.
-  for (SimulatedProcess* process : cluster.list_processes()) {
-    cluster.simulator.block_link(*process, cluster.coordinators[0].process);
-  }
+  // The requests follow a round of the timestamp quorum, and then stay in flight during the moves.
+  SimulatedProcess& coordinator = cluster.coordinators[0].process;
+  bool has_sent_write = false;
+  cluster.tap.add_listener([&](const TappedFrame& tapped) {
+    const auto request = tapped.parse_request<proto::ExecuteRequest>();
+    has_sent_write |= &tapped.source == &coordinator && request && request->has_locking() &&
+                      request->relation_id() >= kFirstUserRelationId;
+  });
+  const auto reply = ScenarioCluster::start_query(client, insert);
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return has_sent_write; }));
+  cluster.simulator.isolate_process(coordinator);
   for (const Account* account : {&first, &second}) {
     ASSERT_EQ(cluster.wait_for_reply(cluster.start_move(account->shard_id, *account->followers[0])),
               "");
   }
   int refusal_count = 0;
   cluster.tap.add_listener([&](const TappedFrame& tapped) {
-    if (&tapped.target == &cluster.coordinators[0].process &&
-        tapped.frame.header.type == FrameType::kError) {
+    if (&tapped.target == &coordinator && tapped.frame.header.type == FrameType::kError)
       ++refusal_count;
-    }
   });
-  const auto reply = ScenarioCluster::start_query(client, insert);
+  for (const Account* account : {&first, &second})
+    cluster.simulator.unblock_link(coordinator, *account->primary);
   cluster.simulator.run_for(50ms);
   ASSERT_EQ(refusal_count, 2);
   cluster.simulator.heal_partitions();
