@@ -15,7 +15,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | [time-intervals](time-intervals.md) | Snapshots came from a clock while all workers held a time lease. The timestamp quorum has replaced that. |
 | [confirmation-rounds](confirmation-rounds.md) | A current read or an uncommitted write waited for a round trip to a follower. Deleted. |
 | [commit-bounds](commit-bounds.md) | Commits follow a fresh round, the connection withholds unstable answers, and primaries run the rounds of releases. |
-| [timestamp-quorum](timestamp-quorum.md) | A majority of five members replicates the highest timestamp. No transaction uses it yet. |
+| [timestamp-quorum](timestamp-quorum.md) | A majority of five members replicates the highest timestamp. |
 | [catalog-timestamp](catalog-timestamp.md) | A log of changed keys, and its position in the quorum, validate cached definitions beside each statement. |
 | [clocks](clocks.md) | Peers grant leases together with timestamp ceilings. |
 | [serializable](serializable.md) | SERIALIZABLE validates its reads at commit. |
