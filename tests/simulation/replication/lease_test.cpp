@@ -51,6 +51,8 @@ TEST(Lease, SuccessorOfAnIsolatedPrimaryServesWithin200Milliseconds) {
 TEST(Lease, GrowsWithTheRoundTrip) {
   ReplicationCluster cluster({.shard_count = 1});
   ASSERT_TRUE(cluster.commit_entries(1));
+  // The first read raises the ceiling to the wall time.
+  ASSERT_TRUE(wait_for_read(cluster, 1, 200ms));
   cluster.get_process(1).set_delays({.network = 250ms});
   cluster.get_simulator().run_for(2s);
   for (int read_count = 0; read_count < 200; ++read_count) {
