@@ -70,7 +70,8 @@ TEST(Replication, PacesACatchUpUnlessCommitsWaitForIt) {
       cluster.get_process(2).pause_process();
       EXPECT_TRUE(cluster.commit_entries(1, 16, 500ms));
     } else {
-      EXPECT_TRUE(cluster.wait_for_convergence(4s));
+      // A primary with one loop has one paced link, which needs 3 s. Convergence adds 1.5 s.
+      EXPECT_TRUE(cluster.wait_for_convergence(5s));
     }
   }
 }
