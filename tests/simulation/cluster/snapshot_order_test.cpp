@@ -259,7 +259,8 @@ class TimestampProgress : public SnapshotFixture {
     cluster_.tap.add_listener([this](const TappedFrame& frame) {
       const FrameHeader& header = frame.frame.header;
       if (const auto request = frame.parse_request<proto::ExecuteRequest>()) {
-        request_timestamp_ = std::max(request->min_timestamp(), request->snapshot());
+        request_timestamp_ =
+            std::max({request_timestamp_, request->min_timestamp(), request->snapshot()});
         if (request->snapshot() != 0) request_snapshot_ = request->snapshot();
       } else if (frame.is_request<proto::QuorumRoundRequest>()) {
         controller_request_count_ += frame.source.get_name().starts_with("controller") ? 1 : 0;
@@ -289,7 +290,7 @@ class TimestampProgress : public SnapshotFixture {
     return max_duration;
   }
   Timestamp get_wall_time() { return first_.primary->get_loop(0).get_wall_time(); }
-  // Returns how far the last request's timestamp is ahead of the latest wall clock.
+  // Returns how far the requests' highest timestamp is ahead of the latest wall clock.
   Duration get_timestamp_lead() {
     Timestamp wall_time = 0;
     for (auto& worker : cluster_.workers) {
@@ -340,9 +341,10 @@ TEST_F(TimestampProgress, FailoverMovesTimestampsAheadOnlyBriefly) {
 }
 
 TEST_F(TimestampProgress, WallClocksCatchUpWithContinuousHints) {
-  cluster_.raise_worker_clock(*first_.primary, 200ms);
+  cluster_.raise_worker_clock(*first_.primary, 1min);
   run_transactions(/*count=*/1, /*interval=*/0ms);
   const Duration initial_lead = get_timestamp_lead();
+  ASSERT_GT(initial_lead, 50s);
   for (int count = 0; count < 1000; ++count) {
     // The first statement returns its hint as the clock of a worker, and the second makes it
     // stable.
