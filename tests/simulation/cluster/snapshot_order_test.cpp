@@ -138,7 +138,8 @@ TEST_F(SnapshotOrder, SnapshotLacksACommitThatStartsAfterItsFirstResponse) {
   for (const auto& [opening_text, reading_text] : std::vector<std::pair<std::string, std::string>>{
            {"BEGIN ISOLATION LEVEL REPEATABLE READ;" + lock + "SELECT txid_current()", query},
            {"BEGIN ISOLATION LEVEL SERIALIZABLE;" + lock + "SELECT 1", query},
-           {"BEGIN;" + lock + "DECLARE balances CURSOR FOR " + query, "FETCH balances"}}) {
+           {"BEGIN;" + make_balance_query(first_) + "DECLARE balances CURSOR FOR " + query,
+            "FETCH balances"}}) {
     advance_clock(first_);
     run_query(reader_, opening_text);
     ASSERT_EQ(run_query(writer_, make_deposit(second_)), "");
