@@ -119,6 +119,11 @@ class FaultInjector:
         self.drop_packets(names[:1], names[1:])
         self.drop_packets(names[1:], names[:1])
 
+    def step_wall_clocks(self, names: list[str]) -> None:
+        assert isinstance(self.cluster, NamespaceCluster), "clock steps need a NamespaceCluster"
+        for name in names:
+            self.cluster.step_wall_clock(name)
+
     def create_stale_majority(
         self, names: list[str], lose_data: Callable[[list[str]], None]
     ) -> None:
@@ -212,6 +217,7 @@ class FaultInjector:
             "drop_outbound": self.drop_outbound_packets,
             "drop_inbound": self.drop_inbound_packets,
             "cut_links": self.cut_links,
+            "step_clocks": self.step_wall_clocks,
             "wipe_to_stale_majority": partial(
                 self.create_stale_majority, lose_data=self.wipe_nodes
             ),
@@ -228,6 +234,8 @@ class FaultInjector:
             expectation, unreachable_workers = "available", names[:1]
         elif action.endswith("stale_majority"):
             unreachable_workers = names[:1]
+        elif action == "step_clocks":
+            return Fault(fault_name, names, expectation="available")
         coordinators = self.get_names("coordinator")
         if target == "worker_and_all_coordinators" and action == "cut_links":
             coordinators = []  # The worker fails over, so each of them must make progress.

@@ -12,22 +12,20 @@ COMMITTED, and one per transaction at REPEATABLE READ. An edge means "is earlier
 
 At REPEATABLE READ a write also reads the snapshot, because the first updater wins. Both levels
 therefore require an acyclic graph, which still permits write skew at both levels, and read skew
-between statements at READ COMMITTED. Real-time order is checked per key, as P6 states it, and
-among the commits of each snapshot.
+between statements at READ COMMITTED. The graph must also stay acyclic with an edge from each node
+to all nodes that were requested after its reply. That covers the four real-time orders: a commit
+or a snapshot after a commit or a snapshot.
 """
 
-import graphlib
-import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from faults.dependency_graph import Graph, GraphNode, Interval, add_real_time_edges, describe_cycle
 from faults.history import COMMITTED, REPEATABLE_READ, Statement, Transaction, Violation
 from faults.outcomes import APPEND_OPERATIONS, Outcomes, describe_transaction, parse_elements
 
 LIST_OPERATIONS = ("read", "read_keys", "read_range", "lock", "share", *APPEND_OPERATIONS)
-# ("commit" or "snapshot", transaction number, statement index)
-GraphNode = tuple[str, int, int]
 
 
 @dataclass
@@ -53,6 +51,10 @@ def make_commit_node(transaction: Transaction) -> GraphNode:
     return ("commit", transaction.number, 0)
 
 
+def get_commit_statement(transaction: Transaction) -> Statement:
+    return (transaction.find_statements("COMMIT") or transaction.statements)[-1]
+
+
 def get_expected_keys(statement: Statement) -> list[int]:
     if statement.operation == "read_range":
         return list(range(statement.parameters[0], statement.parameters[1] + 1))
@@ -71,8 +73,8 @@ class ListChecker:
             for key in statement.parameters[1:]
         }
         self.observations: list[Observation] = []
-        # Maps each node to its predecessors and the types of those edges.
-        self.graph: dict[GraphNode, dict[GraphNode, str]] = defaultdict(dict)
+        self.graph: Graph = defaultdict(dict)
+        self.snapshot_intervals: dict[GraphNode, Interval] = {}
 
     def find_violations(self) -> Iterator[Violation]:
         if violations := list(self.check_final_lists()):
@@ -80,10 +82,11 @@ class ListChecker:
             return
         for transaction in self.outcomes.history.transactions:
             yield from self.collect_observations(transaction)
-        yield from self.check_real_time_order()
-        yield from self.check_commit_order()
-        yield from self.check_locks()
-        yield from self.check_dependency_cycles()
+        violations = [
+            *self.check_real_time_order(), *self.check_locks(), *self.check_dependency_cycles()
+        ]
+        # Most of those violations are also real-time cycles, with a less specific description.
+        yield from violations or self.check_real_time_cycles()
 
     def get_writer(self, key: int, index: int) -> Transaction:
         return self.writers[key, self.final_lists[key][index]][0]
@@ -116,6 +119,7 @@ class ListChecker:
                 if previous_snapshot is not None:
                     self.graph[snapshot][previous_snapshot] = "order"
                 snapshot_time = self.get_snapshot_time(transaction, statement)
+                self.snapshot_intervals[snapshot] = (snapshot_time, statement.end_time)
                 for predecessor in predecessors:
                     self.graph[snapshot][make_commit_node(predecessor)] = "lock"
             name = f"{statement.operation} in {describe_transaction(transaction)}"
@@ -196,39 +200,35 @@ class ListChecker:
                 )
             if observation.length > 0:
                 writer = self.get_writer(observation.key, observation.length - 1)
-                commit = (writer.find_statements("COMMIT") or writer.statements)[-1]
-                if commit.start_time > observation.statement.end_time:
+                if get_commit_statement(writer).start_time > observation.statement.end_time:
                     yield Violation(
                         "P2", "dirty read",
                         f"{observation.describe_read()} saw transaction number {writer.number}"
                         " before its commit was sent",
                     )
 
-    def check_commit_order(self) -> Iterator[Violation]:
-        """A snapshot has no commit without those that were acknowledged before that one began."""
-        # By snapshot, each with its transaction's number.
-        last_starts: dict[GraphNode, tuple[float, int]] = defaultdict(lambda: (-math.inf, 0))
-        first_misses: dict[GraphNode, tuple[float, int]] = defaultdict(lambda: (math.inf, 0))
-        for observation in self.observations:
-            key, length, snapshot = observation.key, observation.length, observation.snapshot
-            if observation.is_locked:
-                continue
-            if length > 0:
-                writer = self.get_writer(key, length - 1)
-                start = (writer.statements[0].start_time, writer.number)
-                last_starts[snapshot] = max(last_starts[snapshot], start)
-            if length < len(self.final_lists.get(key, [])):
-                writer = self.get_writer(key, length)
-                if writer.outcome == COMMITTED:
-                    miss = (writer.end_time, writer.number)
-                    first_misses[snapshot] = min(first_misses[snapshot], miss)
-        for snapshot, (acknowledgement_time, earlier_number) in first_misses.items():
-            start_time, later_number = last_starts[snapshot]
-            if acknowledgement_time < start_time:
-                yield Violation(
-                    "P6", "later commit without earlier",
-                    f"{snapshot} has transaction number {later_number}, but not {earlier_number}",
+    def find_node_intervals(self) -> dict[GraphNode, Interval]:
+        """Returns the times between which each snapshot and each commit of a write took effect."""
+        intervals = dict(self.snapshot_intervals)
+        disclosure_times = self.find_disclosure_times()
+        for key, elements in self.final_lists.items():
+            for element in elements:
+                writer = self.writers[key, element][0]
+                intervals[make_commit_node(writer)] = (
+                    get_commit_statement(writer).start_time, disclosure_times[writer.number][0]
                 )
+        return intervals
+
+    def check_real_time_cycles(self) -> Iterator[Violation]:
+        """Follows check_dependency_cycles, which completes the graph."""
+        # A blind append can return before its predecessor commits.
+        graph: Graph = defaultdict(dict, {
+            node: {source: label for source, label in edges.items() if label != "lock"}
+            for node, edges in self.graph.items()
+        })
+        add_real_time_edges(graph, self.find_node_intervals())
+        if cycle := describe_cycle(graph):
+            yield Violation("P6", "real-time cycle", cycle)
 
     def check_locks(self) -> Iterator[Violation]:
         """A transaction that commits has held each of its row locks until it sent COMMIT."""
@@ -238,7 +238,7 @@ class ListChecker:
                 continue
             for element in self.final_lists[key][observation.length:observation.length + 1]:
                 writer, append = self.writers[key, element]
-                commit = (holder.find_statements("COMMIT") or holder.statements)[-1]
+                commit = get_commit_statement(holder)
                 if writer is not holder and append.end_time < commit.start_time:
                     yield Violation(
                         holder.isolation, "lost lock",
@@ -263,12 +263,5 @@ class ListChecker:
             if length < len(self.final_lists.get(key, [])):
                 commit = make_commit_node(self.get_writer(key, length))
                 self.graph[commit][observation.snapshot] = f"rw {key}"
-        try:
-            graphlib.TopologicalSorter(self.graph).prepare()
-        except graphlib.CycleError as error:
-            cycle = error.args[1]
-            path = "".join(
-                f"{source} -[{self.graph[target][source]}]-> "
-                for source, target in zip(cycle, cycle[1:])
-            )
-            yield Violation("P2", "dependency cycle", f"{path}{cycle[-1]}")
+        if cycle := describe_cycle(self.graph):
+            yield Violation("P2", "dependency cycle", cycle)

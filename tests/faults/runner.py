@@ -60,6 +60,8 @@ NETWORK_FAULTS = [
         "worker_and_all_coordinators",
     )
 ]
+CLOCK_FAULTS = ["step_clocks:worker", "step_clocks:all_nodes"]
+NAMESPACE_FAULTS = NETWORK_FAULTS + STALE_MAJORITY_FAULTS + CLOCK_FAULTS
 MOVE_FAULT = "move:shards"
 CLUSTER_SETTINGS = {"workers": 4, "shards": 32, "threads": 2, "memory_mib": None, "port": None}
 MAX_FAULT_SECONDS = 4.0
@@ -285,7 +287,7 @@ def main() -> None:
     parser.add_argument("--duration", type=float, default=600, help="seconds of random faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--partitions", action="store_true",
-                        help="run the nodes in network namespaces, and add network faults")
+                        help="run the nodes in namespaces, and add network and clock faults")
     parser.add_argument("--clock-skew-ms", type=int, default=5000,
                         help="largest offset of a node's wall clock with --partitions")
     parser.add_argument("--faults", nargs="+", metavar="ACTION:TARGET",
@@ -312,7 +314,7 @@ def main() -> None:
         arguments.faults = arguments.faults or MAINTENANCE_FAULTS
     fault_names = arguments.faults or [
         *PROCESS_FAULTS, MOVE_FAULT, *2 * DISK_FAULTS,
-        *(NETWORK_FAULTS + STALE_MAJORITY_FAULTS if arguments.partitions else ETCD_DISK_FAULTS),
+        *(NAMESPACE_FAULTS if arguments.partitions else ETCD_DISK_FAULTS),
     ]
     if not arguments.faults and not arguments.partitions:
         fault_names.append("hang_disk:worker")

@@ -22,6 +22,7 @@ from faults.history import (
 from faults.history_builder import HistoryBuilder
 
 CYCLE = {"dependency cycle"}
+REAL_TIME_CYCLE = {"real-time cycle"}
 NO_ANOMALY: set[str] = set()
 
 
@@ -381,5 +382,45 @@ def test_snapshot_with_later_commit_needs_earlier_one(
     if are_concurrent:
         delay_acknowledgement(earlier)
     builder.add_writer({1: [2]})
-    expected = NO_ANOMALY if are_concurrent else {"later commit without earlier"}
+    expected = NO_ANOMALY if are_concurrent else REAL_TIME_CYCLE
+    assert find_anomalies(builder, {0: [1], 1: [2]}) == expected
+
+
+def test_commit_is_ordered_by_its_commit_request(builder: HistoryBuilder) -> None:
+    builder.add_reader({0: [], 1: [2]}).end_time += 100
+    later = builder.begin_transaction()
+    builder.add_append(later, 1, [2])
+    builder.add_writer({0: [1]})
+    builder.add_commit(later)
+    assert find_anomalies(builder, {0: [1], 1: [2]}) == REAL_TIME_CYCLE
+
+
+@pytest.mark.parametrize("are_concurrent", [False, True])
+def test_commit_after_read(builder: HistoryBuilder, are_concurrent: bool) -> None:
+    builder.add_reader({0: [], 1: [2]}).end_time += 100
+    delay_acknowledgement(builder.add_writer({0: [1]}))
+    builder.add_reader({0: [1]}).end_time += 100 * are_concurrent
+    builder.add_writer({1: [2]})
+    expected = NO_ANOMALY if are_concurrent else REAL_TIME_CYCLE
+    assert find_anomalies(builder, {0: [1], 1: [2]}) == expected
+
+
+def test_commit_after_read_that_misses_it(builder: HistoryBuilder) -> None:
+    """The read of key 1 orders the pending commit after the acknowledged one."""
+    builder.add_reader({0: [], 1: [2]}).end_time += 100
+    delay_acknowledgement(builder.add_writer({1: [2]}))
+    builder.add_writer({0: [1]})
+    builder.add_reader({1: []})
+    assert find_anomalies(builder, {0: [1], 1: [2]}) == REAL_TIME_CYCLE
+
+
+@pytest.mark.parametrize("are_concurrent", [False, True])
+def test_read_after_read(builder: HistoryBuilder, are_concurrent: bool) -> None:
+    """The first read orders the two pending commits, and the others see only the second."""
+    builder.add_reader({0: [1], 1: []}).end_time += 100
+    delay_acknowledgement(builder.add_writer({0: [1]}))
+    delay_acknowledgement(builder.add_writer({1: [2]}))
+    builder.add_reader({1: [2]}).end_time += 100 * are_concurrent
+    builder.add_reader({0: []})
+    expected = NO_ANOMALY if are_concurrent else REAL_TIME_CYCLE
     assert find_anomalies(builder, {0: [1], 1: [2]}) == expected

@@ -21,7 +21,7 @@ import psycopg
 from faults.history import RECOVERY_TIMEOUT_SECONDS
 from harness.certificates import build_etcd_tls_flags, create_certificates
 from harness.cluster import Cluster, Node
-from harness.preload import build_preload_library
+from harness.preload import build_clock_fault_environment, set_clock_offsets
 from harness.programs import TESSERA_BINARY
 from harness.session import retry_query
 
@@ -72,8 +72,9 @@ class NamespaceCluster(Cluster):
         self.extra_flags: list[str] = []
         self.random = random.Random(seed)
         self.clock_skew_ms = clock_skew_ms
-        clock_source = Path(__file__).with_name("clock_offset.c")
-        self.clock_library = build_preload_library(clock_source, directory)
+        self.clock_directory = directory / "clocks"
+        self.clock_directory.mkdir(parents=True)
+        self.clock_environment = build_clock_fault_environment(self.clock_directory)
         node_counts = {
             "etcd": self.settings.get("etcd_members", 3),
             "controller": 2,
@@ -155,6 +156,11 @@ class NamespaceCluster(Cluster):
         self.router.run_ip_commands([f"rule flush priority {DROP_RULE_PRIORITY}"])
         self.cut_links.clear()
 
+    def step_wall_clock(self, name: str) -> None:
+        """Gives the node's wall clock a new random offset of up to `clock_skew_ms`."""
+        offset_ms = self.random.randint(-self.clock_skew_ms, self.clock_skew_ms)
+        set_clock_offsets(self.clock_directory, name, wall_offset=offset_ms * 1_000_000)
+
     def join_addresses(self, role: str, template: str) -> str:
         return ",".join(
             template.format(name=name, address=address)
@@ -189,15 +195,13 @@ class NamespaceCluster(Cluster):
         if role == "coordinator":
             flags.update({"sql-listen": f"{address}:{SQL_PORT}",
                           "password-file": self.password_path})
-        offset_ms = self.random.randint(-self.clock_skew_ms, self.clock_skew_ms)
+        self.step_wall_clock(name)
         program = [str(TESSERA_BINARY), role]
         if role == "etcd":
             program = ["etcd", *build_etcd_tls_flags(tls_directory)]
         elif self.clock_skew_ms:
             # This library replaces that of enable_hung_disks.
-            program[:0] = [
-                "env", f"LD_PRELOAD={self.clock_library}", f"CLOCK_OFFSET_MS={offset_ms}"
-            ]
+            program[:0] = ["env", *map("=".join, self.clock_environment.items())]
         if role in ("worker", "coordinator"):
             program += self.extra_flags
         return program + [f"--{flag}={value}" for flag, value in flags.items() if value is not None]
