@@ -176,10 +176,14 @@ struct DriverSession {
     return order.wait_for_bound(round, &cancellation);
   }
   // Returns the `min_timestamp` of a request that follows the round with `bound`. That round can be
-  // old, and the stable timestamp is closer to the present.
+  // as old as a long statement, and so can the stable timestamp of an otherwise idle loop. The hint
+  // keeps the commit out of the snapshots that other sessions have taken meanwhile.
   [[nodiscard]] Timestamp compute_min_timestamp(const QuorumValues& bound) const {
-    return std::max({latest_timestamp, bound.timestamp,
-                     context.cluster_view.get_quorum().get_stable_values().timestamp});
+    // At least the hint's margin, so that the next round proposes a higher timestamp anyway.
+    constexpr Timestamp kMaxCommitLag = Duration(20ms).count();
+    const QuorumClient& quorum = context.cluster_view.get_quorum();
+    return std::max({latest_timestamp, bound.timestamp, quorum.get_stable_values().timestamp,
+                     std::max(quorum.compute_hint(), kMaxCommitLag) - kMaxCommitLag});
   }
   // Accompanies a request that commits. The round normally makes the commit timestamp stable during
   // the replication.

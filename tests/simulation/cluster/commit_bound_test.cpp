@@ -94,6 +94,19 @@ TEST_F(CommitBound, AutocommitStatementFollowsASnapshot) {
   expect_deposit_after_snapshot();
 }
 
+TEST_F(CommitBound, CommitOfALongRoutineFollowsASnapshotDuringThatRoutine) {
+  // Afterwards, no background round raises the clocks of the workers.
+  simulator_.run_for(1s);
+  for (SimulatedProcess* controller : cluster_.controllers) controller->crash_process();
+  const Reply commit = ScenarioCluster::start_query(
+      writer_, "DO $$ BEGIN " + make_deposit(first_) + "PERFORM pg_sleep(0.1); END $$");
+  simulator_.run_for(40ms);
+  open_snapshot();
+  ASSERT_FALSE(commit->has_value());
+  ASSERT_EQ(cluster_.wait_for_reply(commit), "");
+  expect_deposit_after_snapshot();
+}
+
 TEST_F(CommitBound, RecoveredParallelCommitFollowsASnapshot) {
   ASSERT_EQ(cluster_.run_query(writer_, "BEGIN;" + make_deposit(first_) + make_deposit(second_)),
             "");
