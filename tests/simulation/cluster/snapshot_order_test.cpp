@@ -138,6 +138,9 @@ TEST_F(SnapshotOrder, SnapshotLacksACommitThatStartsAfterItsFirstResponse) {
   for (const auto& [opening_text, reading_text] : std::vector<std::pair<std::string, std::string>>{
            {"BEGIN ISOLATION LEVEL REPEATABLE READ;" + lock + "SELECT txid_current()", query},
            {"BEGIN ISOLATION LEVEL SERIALIZABLE;" + lock + "SELECT 1", query},
+           {"BEGIN ISOLATION LEVEL REPEATABLE READ;" + lock +
+                "SAVEPOINT s; SELECT 1 / (random() * 0)",
+            "ROLLBACK TO s;" + query},
            {"BEGIN;" + make_balance_query(first_) + "DECLARE balances CURSOR FOR " + query,
             "FETCH balances"}}) {
     advance_clock(first_);
@@ -164,18 +167,23 @@ TEST_F(SnapshotOrder, HintedSnapshotIsFixedByAStatementThatReadsNoShard) {
 }
 
 TEST_F(SnapshotOrder, StreamedResultLacksACommitThatStartsAfterItsFirstRow) {
-  advance_clock(first_);
-  ASSERT_EQ(run_query(reader_, "BEGIN;" + make_balance_query(first_)), "0");
-  simulator_.block_link(coordinator_, *second_.primary);
-  reader_.block_output_for(100ms);
-  const Reply reply = ScenarioCluster::start_query(
-      reader_,
-      fmt::format("SELECT balance FROM accounts WHERE id IN ({}, {})", first_.id, second_.id));
-  simulator_.run_for(50ms);
-  ASSERT_EQ(run_query(writer_, make_deposit(second_)), "");
-  simulator_.heal_partitions();
-  ASSERT_EQ(cluster_.wait_for_reply(reply), "0");
-  EXPECT_EQ(reader_.get_results().back().rows, (TextRows{{"0"}, {"0"}}));
+  // The session function makes the snapshot the bound instead of a hint.
+  for (const char* expression : {"''", "pg_sleep(0)"}) {
+    ASSERT_EQ(run_query(writer_, "UPDATE accounts SET balance = 0"), "");
+    advance_clock(first_);
+    ASSERT_EQ(run_query(reader_, "BEGIN;" + make_balance_query(first_)), "0");
+    simulator_.block_link(coordinator_, *second_.primary);
+    reader_.block_output_for(100ms);
+    const Reply reply = ScenarioCluster::start_query(
+        reader_, fmt::format("SELECT balance, {} FROM accounts WHERE id IN ({}, {})", expression,
+                             first_.id, second_.id));
+    simulator_.run_for(50ms);
+    ASSERT_EQ(run_query(writer_, make_deposit(second_)), "");
+    simulator_.heal_partitions();
+    ASSERT_EQ(cluster_.wait_for_reply(reply), "0");
+    EXPECT_EQ(reader_.get_results().back().rows, (TextRows{{"0", ""}, {"0", ""}})) << expression;
+    ASSERT_EQ(run_query(reader_, "COMMIT"), "");
+  }
 }
 
 TEST_F(SnapshotOrder, HypervisorStopsTheClocksOfTheCoordinator) {
