@@ -43,3 +43,7 @@ While timestamps are ahead of the wall clocks, as after a failover, the accompan
   gets 08007 for a commit that all shards know. `StatusRelay` had demanded an acknowledgement there.
 - A timestamp more than 2 s ahead becomes stable only after the members have synced a new ceiling, so slow disks then delay answers too.
 - A failover alone does not test the revealed start of a successor: the wall clocks pass the former ceiling during the failover. `FormerPrimary` first raises that ceiling by an hour.
+- `test_replaced_worker_and_uninformed_replica_lose_commits[pause]` demanded an answer from two resumed workers after a restore of etcd. By then, a generation without them has
+  replaced theirs, and its workers are silent, so they could still be serving a client. The case that also accepts 40001 remains.
+- The random simulation passed 600 seeds with stopped and stepped clocks, raised worker clocks, moves, increments and `SERIALIZABLE`. Its only failure, in another 150, was the
+  simulator's: input that arrived during a pause with stopped clocks was delayed by the length of the pause.

@@ -110,7 +110,8 @@ def test_replaced_worker_votes_after_etcd_restore(start_partitioned_cluster):
 @pytest.mark.parametrize(
     ("fault", "requires_availability"),
     [
-        pytest.param("pause", True, id="pause"),
+        # The resumed workers find seals in their socket buffers, for a generation of the timestamp
+        # quorum whose workers are down.
         pytest.param("pause", False, id="pause_durability_only"),
         pytest.param("partition", True, id="partition"),
     ],
