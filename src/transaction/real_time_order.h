@@ -52,7 +52,7 @@ class RealTimeOrder {
   }
   // Throws 40001 after kQuorumTimeout, and from then on at once, until discard_revealed_timestamp.
   Task<> wait_until_stable(const Cancellation* cancellation = nullptr);
-  // Requires that every answer that has been withheld is discarded too.
+  // Requires is_stable, or that every answer that has been withheld is discarded too.
   void discard_revealed_timestamp() {
     revealed_timestamp_ = 0;
     has_timed_out_ = false;

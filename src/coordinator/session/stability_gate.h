@@ -18,7 +18,13 @@ class StabilityGate final : public OutputGate {
   StabilityGate& operator=(const StabilityGate&) = delete;
   ~StabilityGate() override { client_.set_output_gate(nullptr); }
 
-  [[nodiscard]] bool is_open() const override { return order_.is_stable(); }
+  [[nodiscard]] bool is_open() const override {
+    if (!order_.is_stable()) return false;
+    // A recovery from the shards can lower the stable timestamp, which must not delay later answers
+    // that reveal nothing, such as that of ROLLBACK.
+    order_.discard_revealed_timestamp();
+    return true;
+  }
   Task<> wait_until_open() override {
     try {
       co_await order_.wait_until_stable();
@@ -26,6 +32,7 @@ class StabilityGate final : public OutputGate {
       block_.report_partial_commit(error);
       throw;
     }
+    order_.discard_revealed_timestamp();
   }
   void record_discarded_output() override { order_.discard_revealed_timestamp(); }
 

@@ -414,6 +414,28 @@ TEST_F(LostMember, SnapshotFromBeforeAnAbandonmentSeesNoLaterCommit) {
   EXPECT_EQ(run_query(reader, make_balance_query(account)), "error 40001");
 }
 
+TEST_F(LostMember, RollbackNeedsNoQuorumAfterTheStableTimestampHasDecreased) {
+  survivor.process.crash_process();
+  simulator.run_for(1s);
+  first.process.shift_wall_clock(1h);
+  second.process.shift_wall_clock(1h);
+  SqlClient& reader = open_client(*this);
+  ASSERT_EQ(
+      run_query(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(account)),
+      "0");
+  first.process.crash_process();
+  second.process.crash_process();
+  survivor.process.restart_process();
+  coordinators.back().process.restart_process();
+  simulator.run_for(2s);
+  // The reader's coordinator learns of the recovery from the shards, but can finish no round.
+  simulator.partition_processes(coordinators[0].process, survivor.process);
+  ASSERT_EQ(abandon_worker(first), "");
+  ASSERT_EQ(abandon_worker(second), "");
+  simulator.run_for(5s);
+  EXPECT_EQ(run_query(reader, "ROLLBACK"), "");
+}
+
 TEST_F(LostMember, UnreportedSnapshotFromBeforeAnAbandonmentFails) {
   const std::string begin = "BEGIN ISOLATION LEVEL REPEATABLE READ;";
   const auto read_exported_snapshot = [&](const std::string& id) {
