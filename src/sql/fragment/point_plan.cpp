@@ -51,8 +51,11 @@ const PlanNode* find_point_source(const StatementPlan& plan) {
       plan.root->is_row_by_row) {
     return nullptr;
   }
-  if (const auto* gather = std::get_if<GatherNode>(&plan.root->operation))
+  if (const auto* gather = std::get_if<GatherNode>(&plan.root->operation)) {
+    // Only operators report the writes of a compound plan: see SessionServices::record_write.
+    if (plan.speculation.role == SpeculationRole::kCompound) return nullptr;
     return gather->fragment.changes_global_indexes ? nullptr : find_point_scan(plan);
+  }
   const auto* insert = std::get_if<RoutedInsertNode>(&plan.root->operation);
   if (insert == nullptr || insert->on_conflict || insert->fragment.changes_global_indexes ||
       plan.command != CommandKind::kInsert)

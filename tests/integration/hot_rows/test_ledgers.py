@@ -225,6 +225,28 @@ def test_read_after_the_increment_has_the_mutex(ledger, form):
     assert numbers == [(number + 1,) for number in range(CLIENT_COUNT * CALL_COUNT_PER_CLIENT)]
 
 
+@pytest.mark.parametrize("text, expected_rows", [
+    (f"{DEPOSIT}; UPDATE numbers SET number = number + sign(random() + 1)::int WHERE id = 1",
+     [(1, 1)]),
+    ("INSERT INTO numbers VALUES (choose_id(), 0)", [(1, 1), (2, 0)]),
+], ids=["volatile_increment", "function_of_an_insert"])
+def test_unmatched_write_has_the_mutex(ledger, text, expected_rows):
+    """`text` updates a row that an earlier transaction inserts after its increment."""
+    observer = ledger.open_session()
+    observer.run_query(f"""CREATE FUNCTION choose_id() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        {DEPOSIT}; UPDATE numbers SET number = 1 WHERE id = 1; RETURN 1 + FOUND::int; END $$""")
+    blocker, insertion = start_blocked_transaction(ledger, lambda: ledger.open_session().run_query(
+        f"{DEPOSIT}; INSERT INTO numbers VALUES (1, 0); {PASS_GATE.format(amount=1)}"))
+    update = start_thread(ledger.open_session().run_query, text)
+    wait_until(lambda: update.done() or observer.fetch_value(
+        "SELECT count(*) FROM pg_stat_activity"
+        " WHERE datname = current_database() AND wait_event_type = 'Lock'") == 2)
+    blocker.run_query("ROLLBACK")
+    insertion.result()
+    update.result()
+    assert observer.run_query("SELECT * FROM numbers ORDER BY id") == expected_rows
+
+
 def run_script(session, script):
     """Returns the results of the statements or the SQLSTATE, and the rows that they leave."""
     results = []

@@ -70,7 +70,15 @@ Task<TypedValue> SessionInterpreter::run_call() {
     if (caller_ == StatementCaller::kPlan) block_.set_other_statements(other_statements);
   };
   block_.mark_several_statements();
-  co_return co_await run_body();
+  TypedValue result = co_await run_body();
+  // The caller's remaining writes and checks start no user statement. Their errors must not end a
+  // window whose last write has matched no row, because they can come from a later state.
+  const StatementContext& outer = *session_.statement->outer;
+  TransactionSpeculation& speculation = session_.transaction.get_speculation();
+  if (!speculation.allows_plan({.role = SpeculationRole::kLockedWrite}) &&
+      (outer.event_queue != nullptr || (outer.plan != nullptr && outer.plan->takes_locks)))
+    speculation.record_order_dependence();
+  co_return result;
 }
 
 bool SessionInterpreter::try_begin_step() {
