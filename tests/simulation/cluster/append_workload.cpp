@@ -93,7 +93,7 @@ Task<> AppendWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size_
     } catch (const SqlError& error) {
       check_error(error);
     }
-    co_await client.execute_with_retries("ROLLBACK");
+    co_await client.execute_query("ROLLBACK");
   }
 }
 

@@ -88,7 +88,7 @@ class ConcurrentDistributionWorkload final : public FaultedWorkload {
     const TextRows other_rows = co_await client.execute_query(fmt::format(
         "UPDATE accounts SET balance = balance + 3 WHERE owner = {} RETURNING 1", owners[1]));
     if (rows.size() != 1 || other_rows.size() != 1) {
-      co_await client.execute_with_retries("ROLLBACK");
+      co_await client.execute_query("ROLLBACK");
       co_return;
     }
     ++possible_count_;

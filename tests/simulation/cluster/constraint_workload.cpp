@@ -77,7 +77,7 @@ Task<> ConstraintWorkload::run_client(SimulatedCluster::CoordinatorNode& node) {
         violations_.push_back(fmt::format("unexpected error: {}", error.message));
       }
     }
-    co_await client.execute_with_retries("ROLLBACK");
+    co_await client.execute_query("ROLLBACK");
   }
 }
 

@@ -148,7 +148,7 @@ Task<> FaultedWorkload::run_client(SimulatedCluster::CoordinatorNode& node, size
         violations_.push_back(fmt::format("unexpected error: {}", error.message));
       }
     }
-    co_await client.execute_with_retries("ROLLBACK");
+    co_await client.execute_query("ROLLBACK");
   }
 }
 

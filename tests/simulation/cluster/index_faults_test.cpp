@@ -167,7 +167,7 @@ class IndexWorkload final : public FaultedWorkload {
       }
       ++path_counts_["overtaken index change"];
     }
-    co_await client.execute_with_retries("ROLLBACK");
+    co_await client.execute_query("ROLLBACK");
   }
 
   // For each permanent voucher, the highest committed revision that a client has seen.

@@ -120,7 +120,7 @@ class SpeculationWorkload final : public FaultedWorkload {
     co_await client.execute_query("BEGIN");
     if (!co_await increment_item(client, number)) {
       ++path_counts_["sold out"];
-      co_await client.execute_with_retries("ROLLBACK");
+      co_await client.execute_query("ROLLBACK");
       co_return;
     }
     std::optional<IncrementHistory::TransactionSet> seen_numbers;
@@ -145,7 +145,7 @@ class SpeculationWorkload final : public FaultedWorkload {
       }
     }
     if (draw_below(10) == 0) {
-      co_await client.execute_with_retries("ROLLBACK");
+      co_await client.execute_query("ROLLBACK");
       co_return;
     }
     committing_numbers_.insert(number);
