@@ -47,7 +47,9 @@ if(NOT TESSERA_SANITIZERS)
 endif()
 add_tessera_test(simulation simulation/cluster PARTS 64
   tessera_worker tessera_coordinator tessera_controller ${simulated_node}
-  SEED_PARTS SpeculationFaults.Exclusive* Failover.OfBusy* Cutover.RollingRestart*)
+  SEED_PARTS SpeculationFaults.Exclusive* Failover.OfBusy* Cutover.RollingRestart*
+    StagedRewriteFaults.* LedgerClaimFaults.* IndexBackfill.OmitsEntriesThatWritersDelete
+    *ChangeStreamFaults.* ConcurrentDistributionFaults.*)
 add_tessera_test(session simulation/session
   tessera_worker tessera_coordinator tessera_controller ${simulated_node})
 target_sources(simulation_test PRIVATE simulation/session/recording_client.cpp)

@@ -1,5 +1,6 @@
 """Row locks that a restarted worker restores from a prepared transaction."""
 
+import signal
 import time
 
 from harness.concurrency import poll_until
@@ -29,6 +30,10 @@ def test_skip_locked_finds_restored_lock(start_cluster, disk_faults):
         writer.execute(f"UPDATE jobs SET is_done = true WHERE queue_id = {queue_id} AND id = 1")
     writer.execute(query)
 
+    # Otherwise the paused worker can leave the timestamp quorum, whose three remaining members then
+    # lose their majority with the home worker and coordinator-1.
+    controller_names = cluster.list_nodes("controller")
+    cluster.pause_nodes(*controller_names)
     # The other worker votes, and misses the outcome.
     cluster.set_sync_delay(home_worker, 800)
     send_statement(writer, "COMMIT")
@@ -36,6 +41,7 @@ def test_skip_locked_finds_restored_lock(start_cluster, disk_faults):
     cluster.pause_nodes(other_worker)
     sqlstate = receive_sqlstate(writer, 5)
     cluster.kill_nodes(home_worker, other_worker)
+    cluster.signal_nodes(signal.SIGCONT, *controller_names)
     require_timing(sqlstate == "00000", f"{other_worker} was paused before its vote")
     cluster.kill_nodes("coordinator-1")
     cluster.start_node(other_worker)

@@ -60,14 +60,15 @@ def update_job(job_id):
 def test_rerun_for_a_lock_probe_speculates_again(cluster, connection):
     """A run with exclusive locks is never repeated, so a second rerun follows a speculative one."""
     blocker, prober = (cluster.open_wire_connection() for _ in range(2))
-    statements = ["CALL increment_counter()", update_job(1)]
+    # The other clients do not lock job 2, so its probes repeat only this transaction.
+    statements = ["CALL increment_counter()", update_job(2), update_job(1)]
 
     def count_reruns():
         return cluster.read_metric("coordinator-1", "speculation_reruns_total")
 
     def has_reruns_after_probe(expected_count):
         try:
-            prober.run_query("SELECT id FROM counters FOR UPDATE SKIP LOCKED")
+            prober.run_query("SELECT id FROM jobs WHERE id = 2 FOR UPDATE SKIP LOCKED")
         except SqlError as error:
             assert "40001" in str(error)
         return count_reruns() >= expected_count

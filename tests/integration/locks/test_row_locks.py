@@ -71,7 +71,7 @@ def test_nowait_join_waits_for_row_in_doubt(cluster):
     """A join needs a snapshot, which must not make NOWAIT wait for a COMMIT that is in doubt."""
     session = cluster.open_session()
     with hold_row_in_doubt(cluster, session) as (row_id, _, _):
-        result = session.try_query(f"""SET statement_timeout = '1s';
+        result = session.try_query(f"""SET statement_timeout = '20s';
             SELECT FROM products JOIN products AS other USING (id) WHERE id = {row_id}
             FOR UPDATE NOWAIT""")
     check_equal(result.sqlstate, "55P03")

@@ -9,7 +9,7 @@ from harness.placements import find_keys, read_replica_roles
 from harness.preload import (
     build_clock_environment, build_clock_fault_environment, set_clock_offsets,
 )
-from harness.promises import check_equal, check_promise
+from harness.promises import check_equal
 from harness.session import Session, retry_query
 from harness.statements import receive_sqlstate, send_statement
 from integration.logical_replication.consumer import SCHEMA, Consumer
@@ -143,8 +143,8 @@ def test_corrected_clock_blocks_commits(start_cluster, tmp_path):
     Consumer(cluster).create_slot()
     for wall_offset in (3600 * 10**9, 0):
         set_clock_offsets(tmp_path, "worker-3", wall_offset=wall_offset)
-        for _ in range(5):
+        for _ in range(60):
             connection.execute("UPDATE items SET amount = amount + 1; SELECT pg_sleep(0.2)")
     cluster.kill_nodes(*cluster.list_nodes("controller"), "coordinator-2", "worker-3")
     send_statement(connection, "INSERT INTO items VALUES (3)")
-    check_promise(receive_sqlstate(connection, timeout_seconds=10), "expected an answer in 10 s")
+    check_equal(receive_sqlstate(connection, timeout_seconds=10), "00000")

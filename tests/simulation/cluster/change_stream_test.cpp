@@ -1,6 +1,7 @@
 // Directed scenarios for the resolved timestamp and the stream of committed changes.
 
 #include <fmt/core.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -367,8 +368,13 @@ class IsolatedMajority : public ChangeStream {
     connected_ = &*found;
     isolated_.push_back(&cluster_.coordinators[1].process);
   }
+  // A wall clock alone moves no timestamp, so the logical clock of `worker` follows it.
+  void step_clocks(SimulatedProcess& worker, Duration offset) {
+    worker.shift_wall_clock(offset);
+    cluster_.raise_worker_clock(worker, 0s);
+  }
   void shift_wall_clock(Duration offset) {
-    connected_->primary->shift_wall_clock(offset);
+    step_clocks(*connected_->primary, offset);
     simulator_.run_for(20s);
   }
   void start_partition() {
@@ -379,13 +385,13 @@ class IsolatedMajority : public ChangeStream {
       for (SimulatedProcess* target : isolated_) simulator_.unblock_link(*source, *target);
     }
   }
-  // At most one side has a majority of the timestamp quorum, and commits.
+  // Exactly one side has a majority of the timestamp quorum, and commits.
   void expect_ordered_commits() {
     simulator_.run_for(5s);
     const std::string first_reply = cluster_.run_query(client_, make_deposit(*connected_));
     const std::string second_reply = cluster_.run_query(other_client_, make_deposit(second_));
-    ASSERT_EQ(first_reply.empty() ? second_reply : first_reply, "error 40001");
-    ASSERT_TRUE(second_reply.empty() || second_reply == "error 40001") << second_reply;
+    ASSERT_THAT((std::array{first_reply, second_reply}),
+                testing::UnorderedElementsAre("", "error 40001"));
     cluster_.heal_cluster();
     if (!first_reply.empty()) run_statement(make_deposit(*connected_));
     if (!second_reply.empty()) run_statement(make_deposit(second_));
@@ -406,7 +412,7 @@ TEST_F(IsolatedMajority, CommitFollowsOneFromAFasterClock) {
 TEST_F(IsolatedMajority, CommitFollowsOneAfterAClockStepInThePartition) {
   simulator_.run_for(10s);
   start_partition();
-  connected_->primary->shift_wall_clock(1h);
+  step_clocks(*connected_->primary, 1h);
   expect_ordered_commits();
 }
 
@@ -414,7 +420,7 @@ TEST_F(IsolatedMajority, CommitFollowsOneAfterAClockStepOfAWorkerWithoutReplicas
   cluster_.add_worker();
   simulator_.run_for(10s);
   start_partition();
-  cluster_.workers.back().process.shift_wall_clock(1h);
+  step_clocks(cluster_.workers.back().process, 1h);
   expect_ordered_commits();
 }
 

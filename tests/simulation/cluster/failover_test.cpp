@@ -450,10 +450,13 @@ void expect_revocation_outlasts_outage(Duration outage_delay, Duration verificat
     cluster.run_query(clerk, make_balance_query(healthy));
   }
   ASSERT_EQ(cluster.wait_for_reply(revocation), "");
+  ASSERT_EQ(cluster.run_query(owner, make_balance_query(healthy)), "0");
   cluster.simulator.run_for(outage_delay);
   for (SimulatedProcess* worker : lost.followers) worker->crash_process({.is_silent = true});
   cluster.simulator.run_for(7s);
-  // That depends on whether the coordinator has read the new definition before the outage.
+  // The shard and the timestamp quorum serve, so only the privilege can cause the clerk's error.
+  ASSERT_EQ(cluster.run_query(owner, make_balance_query(healthy)), "0");
+  // The SQLSTATE depends on whether its coordinator has read the new definition before the outage.
   EXPECT_THAT(cluster.run_query(clerk, make_balance_query(healthy)),
               testing::AnyOf("error 40001", "error 42501"));
 }

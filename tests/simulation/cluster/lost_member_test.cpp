@@ -414,6 +414,34 @@ TEST_F(LostMember, SnapshotFromBeforeAnAbandonmentSeesNoLaterCommit) {
   EXPECT_EQ(run_query(reader, make_balance_query(account)), "error 40001");
 }
 
+// The timestamp quorum keeps its majority when two replicas of a shard are lost.
+class LostMemberOfFive : public LostMember {
+ protected:
+  LostMemberOfFive() : LostMember({.worker_count = 5}) {}
+};
+
+TEST_F(LostMemberOfFive, SnapshotFromBeforeAnAbandonmentStaysReadable) {
+  survivor.process.crash_process();
+  simulator.run_for(1s);
+  for (SimulatedProcess* process : list_processes()) process->shift_wall_clock(1h);
+  simulator.run_for(1s);
+  SqlClient& reader = open_client(*this);
+  ASSERT_EQ(
+      run_query(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ;" + make_balance_query(account)),
+      "0");
+  simulator.run_for(1s);
+  first.process.crash_process();
+  second.process.crash_process();
+  for (SimulatedProcess* process : list_processes()) process->shift_wall_clock(-1h);
+  survivor.process.restart_process();
+  coordinators.back().process.restart_process();
+  simulator.run_for(2s);
+  ASSERT_EQ(abandon_worker(first), "");
+  ASSERT_EQ(abandon_worker(second), "");
+  ASSERT_EQ(run_with_retries(make_deposit(account)), "");
+  EXPECT_EQ(run_query(reader, make_balance_query(account)), "0");
+}
+
 TEST_F(LostMember, RollbackNeedsNoQuorumAfterTheStableTimestampHasDecreased) {
   survivor.process.crash_process();
   simulator.run_for(1s);

@@ -71,7 +71,8 @@ TEST(Replication, PacesACatchUpUnlessCommitsWaitForIt) {
       EXPECT_TRUE(cluster.commit_entries(1, 16, 500ms));
     } else {
       // A primary with one loop has one paced link, which needs 3 s. Convergence adds 1.5 s.
-      EXPECT_TRUE(cluster.wait_for_convergence(5s));
+      const bool has_one_link = cluster.get_process(1).get_loop_count() == 1;
+      EXPECT_TRUE(cluster.wait_for_convergence(has_one_link ? 5s : 4s));
     }
   }
 }
