@@ -208,3 +208,41 @@ A release build of 515ef72a ran on 4 cores of an overloaded machine. No history 
 Five further runs combined spills, savepoints, escrow increments, triggers, partitions and large insertions after DDL with 469 moves, 14 kills and 12 restarts, beside a subscriber and an archive.
 After 1,450 commits all sums were exact, and each subscriber and restored archive equaled its source. The runs without kills had three 40001 errors. The one that was traced
 hit a statement on several shards at a cutover, which [MOVE-5 allows](../docs/internals/moves.md#errors-that-a-move-can-cause).
+
+## The review of the tests that changed with claims and the timestamp quorum
+
+An independent model run read each change and removal of a simulation, fault test or mutation since 41feb25b, except those of the abandonment's repair. These were weaker than before:
+
+| Test | Change |
+|---|---|
+| The fault workloads | They retried a `ROLLBACK` that got 40001. That was a bug in `StabilityGate`, so they require its success again |
+| `IsolatedMajority.*` | They accepted a refusal on both sides of the partition, and one worker's wall clock moved no timestamp. Exactly one side must commit, and the logical clock steps too |
+| `LostMember.SnapshotFromBeforeAnAbandonment...` | It now gets 40001, because it loses the quorum's majority. `LostMemberOfFive` keeps that majority, and requires the former result |
+| `Failover.CatalogOutageRevivesNoRevokedPrivilege` | It accepts 40001 and 42501, and so would have passed in a cluster that serves nothing. The owner's read must succeed beside it |
+| `Replication.PacesACatchUp...` | Its timeout of 5 s applies only if the seed gives the primary one loop, and thus one paced link. Otherwise it is 4 s again |
+| `test_corrected_clock_blocks_commits` | It has 60 updates per clock offset again instead of 5, and requires a commit instead of any answer |
+| `test_rerun_for_a_lock_probe_speculates_again` | Reruns of the background clients satisfied its count. It probes a row that only the tested transaction locks |
+
+The others are as strict as the promises allow:
+
+| Test | Why the former one was wrong, and what remains checked |
+|---|---|
+| The tests and mutations of time leases, snapshot rounds, announcements, confirmations and definition leases | Their mechanisms are deleted. `SnapshotOrder`, `CommitBound`, `FormerPrimary`, `CatalogTimestamp` and `RealTimeOrderFaults` check the same orders |
+| `raise_worker_clock` instead of `shift_wall_clock`, and `ChangeStream.WriteIgnores...` | Workers' clocks are logical. The offsets and assertions are the same, and the latter still requires equal timestamps |
+| `StatusRelay.*` | The coordinator is cut off from the quorum during its commit, which allows 08007. Both deposits must still be applied |
+| `test_replaced_worker_and_uninformed_replica_lose_commits[pause]`, removed | It required service from a replaced generation. The same scenario still allows only the right count or 40001, and `[partition]` requires service |
+| `test_commits_keep_their_order_*` | They require a commit on one side, 40001 on the other, and the feed's order |
+| `TableLock.PreparedRevocation...` | It crashes as many workers as before, but at most two members, because its reader needs the quorum. `LockScenario` and `LockProbe` are unchanged |
+| `HiddenSpeculation.*`, `Speculation.*`, `Escrow.*` | They tested windows, hot rows and the rerun budget. A timeout now causes no rerun, only lock probes do, and an `EXCEPTION` block without an error keeps its claim |
+| `ClaimFaults` on escrow columns, `ClaimsInDoubt` | They count exclusive increments, so they use assignments where a statement's form allows no claim |
+| `OutdatedDirectory.Abandonment...` | It also requires the refusal without `--accept-table-loss` |
+
+Two gaps remain. `accounts` of `ScenarioCluster` has a constraint that keeps its deposits exclusive, as they were before, so only `Claims*`, `Speculation*`, `Escrow*` and the
+fault workloads meet faults with claims. The mutation `forced_takeover_ignores_lost_ceiling` is removed while its code remains: the quorum's bound now protects the same snapshots.
+
+Two Python tests could have failed by chance, which reading found:
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_skip_locked_finds_restored_lock` | If its paused worker was declared dead, the quorum shrank to three members, two of which the test then killed | The controllers are paused until both workers are dead |
+| `test_nowait_join_waits_for_row_in_doubt` | A `statement_timeout` of 1 s | 20 s. The commit stays in doubt, so a wait still fails the test |

@@ -10,8 +10,8 @@
 
 #include "metadata/heartbeat.pb.h"
 #include "simulation/cluster/scenario_cluster.h"
-#include "transaction/messages.pb.h"
 #include "simulation/environment.h"
+#include "transaction/messages.pb.h"
 #include "worker/worker.h"
 
 namespace tessera {
