@@ -11,4 +11,4 @@ the type is implicitly cast to `text` where nothing else fits, so that existing 
 
 **Cost:** Release 0.5 cannot read a table or view with a `pg_lsn` column.
 
-**Tests:** `test_slot_lsn_is_compared_as_text`, and the SQL case `lsn_type`.
+**Tests:** `test_slot_lsn_is_compared_as_number`, and the SQL case `lsn_type`.
