@@ -240,9 +240,10 @@ The others are as strict as the promises allow:
 Two gaps remain. `accounts` of `ScenarioCluster` has a constraint that keeps its deposits exclusive, as they were before, so only `Claims*`, `Speculation*`, `Escrow*` and the
 fault workloads meet faults with claims. The mutation `forced_takeover_ignores_lost_ceiling` is removed while its code remains: the quorum's bound now protects the same snapshots.
 
-Two Python tests could have failed by chance, which reading found:
+These Python tests could have failed by chance, which reading found:
 
 | Test | Cause | Change |
 |---|---|---|
 | `test_skip_locked_finds_restored_lock` | If its paused worker was declared dead, the quorum shrank to three members, two of which the test then killed | The controllers are paused until both workers are dead |
 | `test_nowait_join_waits_for_row_in_doubt` | A `statement_timeout` of 1 s | 20 s. The commit stays in doubt, so a wait still fails the test |
+| The users of `check_refusal` | Its first `abandon` could precede the detection of the kill | Each `abandon` is repeated while the worker counts as running |

@@ -50,20 +50,26 @@ def lose_workers(cluster, roles):
     cluster.start_node(roles.survivor)
 
 
+def request_abandonment(cluster, name):
+    """Returns the result of the command, once the controller has detected the worker's failure."""
+    results = []
+
+    def try_abandonment():
+        results.append(cluster.run_admin("abandon", name, "--accept-data-loss", check=False))
+        return "is running" not in results[-1].stderr
+
+    poll_until(try_abandonment, 30)
+    return results[-1]
+
+
 def check_refusal(cluster, roles, *expected_texts):
     """Abandons all lost workers but the last one, which the command must refuse."""
     for name in roles.lost_workers[:-1]:
-        cluster.run_admin("abandon", name, "--accept-data-loss")
-    outputs = []
-
-    def try_abandonment():
-        arguments = ("abandon", roles.lost_workers[-1], "--accept-data-loss")
-        outputs.append(cluster.run_admin(*arguments, check=False).stderr)
-        return "is running" not in outputs[-1]
-
-    poll_until(try_abandonment, 30)
+        result = request_abandonment(cluster, name)
+        assert result.returncode == 0, result.stderr
+    output = request_abandonment(cluster, roles.lost_workers[-1]).stderr
     for text in ("would lose schema changes", *expected_texts):
-        check_promise(text in outputs[-1], f"expected a refusal with {text}; got {outputs[-1]}")
+        check_promise(text in output, f"expected a refusal with {text}; got {output}")
 
 
 def force_abandonments(cluster, roles, expected_text):
