@@ -17,7 +17,6 @@ namespace {
 using Syntax = ast::ExpressionKind;
 
 constexpr std::string_view kLastReleaseWithoutFieldDomains = "0.5";
-constexpr std::string_view kSlotViewName = "pg_replication_slots";
 
 // What the binder has found in a text, up to its first error.
 struct BindingResult {
@@ -141,22 +140,58 @@ std::string wrap_aliased_calls(const std::string& text, const std::set<int>& cal
   return has_changed ? converted : text;
 }
 
-// Up to release 0.5, the LSNs of pg_replication_slots had the type text.
-std::string cast_slot_lsns(const BindingContext& context, const std::string& text) {
-  const auto wrap_slots = [&](ast::FromItem& item) {
+// Returns the columns that the query of `owner` sees of the relation `name`, with their names in
+// that query. Returns none for a WITH query.
+std::vector<ColumnDescriptor> list_visible_columns(const BindingContext& context,
+                                                   const RelationDescriptor& owner,
+                                                   const ast::TableName& name) {
+  std::shared_ptr<const RelationDescriptor> relation;
+  try {
+    relation = resolve_source(context, &owner, name).relation;
+  } catch (const SqlError&) {
+    return {};
+  }
+  std::vector<ColumnDescriptor> columns = relation->columns;
+  const std::vector<ViewSource>& sources = owner.get_sources();
+  if (const auto source = std::ranges::find(sources, relation->oid, &ViewSource::oid);
+      source != sources.end()) {
+    columns.resize(std::min<size_t>(columns.size(), source->column_count));
+    const size_t name_count = std::min(columns.size(), source->local_column_names.size());
+    for (size_t index = 0; index < name_count; ++index)
+      columns[index].name = source->local_column_names[index];
+  }
+  std::erase_if(columns, [](const ColumnDescriptor& column) { return column.is_dropped; });
+  return columns;
+}
+
+// Up to release 0.5, LSNs had the type text, and up to 0.8 they had an implicit cast to it. Returns
+// nothing if `text` reads no relation with an LSN.
+std::optional<std::string> cast_lsn_columns(const BindingContext& context,
+                                            const RelationDescriptor& owner,
+                                            const std::string& text) {
+  const auto is_lsn = [](const ColumnDescriptor& column) {
+    return column.type.id == TypeId::kPgLsn;
+  };
+  bool has_changed = false;
+  const auto wrap_relation = [&](ast::FromItem& item) {
     ast::TableName& name = std::get<ast::TableName>(item.source);
-    if (name.name != kSlotViewName || name.position < 0) return;
+    if (name.position < 0) return;
+    const std::vector<ColumnDescriptor> columns = list_visible_columns(context, owner, name);
+    if (std::ranges::none_of(columns, is_lsn)) return;
     std::vector<ast::SelectItem> outputs;
-    for (const ColumnDescriptor& column : resolve_table(context, name).relation->columns) {
-      outputs.push_back({.expression = column.type.id == TypeId::kPgLsn
+    outputs.reserve(columns.size());
+    for (const ColumnDescriptor& column : columns) {
+      outputs.push_back({.expression = is_lsn(column)
                                            ? parse_expression(format_name(column.name) + "::text")
                                            : make_column_reference(column.name)});
     }
-    if (item.alias.empty()) item.alias = kSlotViewName;
+    if (item.alias.empty()) item.alias = name.name;
     name.position = -1;
+    has_changed = true;
     wrap_source(item, std::move(outputs));
   };
-  return rewrite_stored_statements(text, {.change_table = wrap_slots});
+  std::string converted = rewrite_stored_statements(text, {.change_table = wrap_relation});
+  return has_changed ? std::optional(std::move(converted)) : std::nullopt;
 }
 
 // A binding can end at the first use of an alias, so each can find further calls. Returns the error
@@ -172,16 +207,15 @@ std::optional<SqlError> convert_aliased_calls(std::string& text, BindText bind_t
   }
 }
 
-ConvertedQuery convert_query(const BindingContext& context, std::string text, bool is_view,
-                             BindText bind_text) {
-  if (is_view) text = convert_row_expansions(text);
-  const bool reads_slots = text.find(kSlotViewName) != std::string::npos;
+ConvertedQuery convert_query(const BindingContext& context, const RelationDescriptor& owner,
+                             std::string text, BindText bind_text) {
+  if (owner.kind == RelationKind::kView) text = convert_row_expansions(text);
   bool has_aliased_call = false;
   rewrite_stored_statements(text, {.change_function = [&](ast::FromItem& item) {
                               has_aliased_call |= !item.column_aliases.empty();
                             }});
   // Binding all queries of a large catalog would delay the first statement.
-  if (!reads_slots && !has_aliased_call) return {std::move(text)};
+  if (!has_aliased_call && !cast_lsn_columns(context, owner, text)) return {std::move(text)};
   const std::optional<SqlError> error =
       convert_aliased_calls(text, bind_text, /*includes_rows_from=*/false);
   if (!error) return {std::move(text)};
@@ -189,11 +223,18 @@ ConvertedQuery convert_query(const BindingContext& context, std::string text, bo
       !convert_aliased_calls(candidate, bind_text, /*includes_rows_from=*/true)) {
     return {std::move(candidate), "the column aliases of a function rename the fields of its row"};
   }
-  if (std::string candidate = cast_slot_lsns(context, text);
-      reads_slots && !convert_aliased_calls(candidate, bind_text, /*includes_rows_from=*/false)) {
-    return {std::move(candidate), "it compares the LSNs of pg_replication_slots as text"};
+  if (std::optional<std::string> candidate = cast_lsn_columns(context, owner, text);
+      candidate && !convert_aliased_calls(*candidate, bind_text, /*includes_rows_from=*/false)) {
+    return {std::move(*candidate), "it compares LSNs as text"};
   }
   return {.text = std::move(text), .error = error->message};
+}
+
+// Returns the operand from which an output without an alias inherits its column name.
+const ast::Expression& find_name_source(const ast::Expression& output) {
+  const bool inherits_name = output.kind == Syntax::kCast || output.kind == Syntax::kSubscript ||
+                             output.kind == Syntax::kCollate;
+  return inherits_name ? find_name_source(output.arguments[0]) : output;
 }
 
 // A field of an anonymous record had the base type of its domain, and so selected that overload.
@@ -203,18 +244,33 @@ std::string remove_field_domains(const BindingContext& context, const RelationDe
   ViewRecorder recorder;
   BindingResult result;
   bind_definition(state, recorder, statement, result);
+  // COALESCE cannot contain a set-returning call, so the fields of one keep their domains.
   const auto find_type = [&](const ast::Expression& node) {
     const auto bound = recorder.expressions.find({node.position, node.kind});
-    return bound == recorder.expressions.end() ? DataType() : bound->second->type;
+    return bound == recorder.expressions.end() ||
+                   bound->second->contains_kind(ExpressionKind::kSetReturningCall)
+               ? DataType()
+               : bound->second->type;
   };
   const auto has_domain = [](const RecordField& field) {
     return field.type.domain != TypeId::kNone;
   };
-  const auto selects_domain = [&](const ast::Expression& node) {
-    if (node.kind != Syntax::kField || is_field_expansion(node)) return false;
+  const auto has_anonymous_operand = [&](const ast::Expression& node) {
     const TypeId record_type = find_type(node.arguments[0]).id;
-    return find_type(node).domain != TypeId::kNone && is_record_type(record_type) &&
-           !is_composite_type(record_type);
+    return is_record_type(record_type) && !is_composite_type(record_type);
+  };
+  const auto selects_domain = [&](const ast::Expression& node) {
+    return node.kind == Syntax::kField && !is_field_expansion(node) &&
+           find_type(node).domain != TypeId::kNone && has_anonymous_operand(node);
+  };
+  // Returns the OUT parameters of the function that `call` calls, if one of them has a domain.
+  const auto list_domain_outputs = [&](const ast::Expression& call) {
+    const auto function = state.called_functions.find(call.position);
+    std::vector<RecordField> fields;
+    if (call.kind == Syntax::kFunction && function != state.called_functions.end())
+      fields = list_output_fields(*function->second);
+    if (fields.size() < 2 || std::ranges::none_of(fields, has_domain)) fields.clear();
+    return fields;
   };
   FormatHooks hooks;
   hooks.replace_expression = [&](const ast::Expression& node) {
@@ -223,16 +279,33 @@ std::string remove_field_domains(const BindingContext& context, const RelationDe
     selection.position = -1;
     return format_expression(make_coalesce(std::move(selection)), hooks);
   };
+  const auto format_output = [&](const ast::Expression& value, std::string_view name) {
+    return format_expression(value, hooks) + " AS " + format_name(name);
+  };
+  // Writes (call).* as a list of fields.
+  const auto format_expansion = [&](const ast::Expression& expansion) {
+    std::vector<std::string> outputs;
+    for (const RecordField& field : list_domain_outputs(expansion.arguments[0])) {
+      const ast::Expression selection{.kind = Syntax::kField,
+                                      .position = -1,
+                                      .text = field.name,
+                                      .arguments = expansion.arguments};
+      outputs.push_back(
+          format_output(has_domain(field) ? make_coalesce(selection) : selection, field.name));
+    }
+    return fmt::format("{}", fmt::join(outputs, ", "));
+  };
   hooks.replace_item = [&](const ast::SelectItem& item) {
-    if (!item.alias.empty() || !selects_domain(item.expression)) return std::string();
-    return format_expression(item.expression, hooks) + " AS " + format_name(item.expression.text);
+    if (is_field_expansion(item.expression) && has_anonymous_operand(item.expression))
+      return format_expansion(item.expression);
+    const ast::Expression& name_source = find_name_source(item.expression);
+    if (!item.alias.empty() || !selects_domain(name_source)) return std::string();
+    return format_output(item.expression, name_source.text);
   };
   hooks.change_function = [&](ast::FromItem& item) {
     ast::Expression& call = std::get<ast::Expression>(item.source);
-    const auto function = state.called_functions.find(call.position);
-    if (function == state.called_functions.end()) return;
-    const std::vector<RecordField> fields = list_output_fields(*function->second);
-    if (fields.size() < 2 || std::ranges::none_of(fields, has_domain)) return;
+    const std::vector<RecordField> fields = list_domain_outputs(call);
+    if (fields.empty()) return;
     std::vector<ast::SelectItem> outputs;
     for (const RecordField& field : fields) {
       const ast::Expression column = make_column_reference(field.name);
@@ -262,8 +335,14 @@ std::string convert_dumped_text(const BindingContext& context, const RelationDes
   const auto bind_text = [&](const std::string& candidate) {
     return bind_statements(context, owner, parse_text(candidate));
   };
-  text = convert_query(context, text, owner.kind == RelationKind::kView, bind_text).text;
-  if (release > kLastReleaseWithoutFieldDomains) return text;
+  if (release > kLastReleaseWithoutFieldDomains)
+    return convert_query(context, owner, text, bind_text).text;
+  // A dump has no column types of views. So the casts are needed even if the query binds without
+  // them, for the queries that use this one.
+  if (std::optional<std::string> candidate = cast_lsn_columns(context, owner, text);
+      candidate && !bind_text(*candidate).error)
+    text = std::move(*candidate);
+  text = convert_query(context, owner, text, bind_text).text;
   return join_statements(parse_text(text), [&](const ast::Statement& statement) {
     return remove_field_domains(context, owner, statement);
   });
@@ -282,7 +361,7 @@ ConvertedQuery convert_stored_query(const BindingContext& context,
                    : bind_statements(context, copy, parse_body_statements(copy));
   };
   try {
-    return convert_query(context, stored_text, is_view, bind_text);
+    return convert_query(context, owner, stored_text, bind_text);
   } catch (const SqlError& error) {
     return {.text = std::string(owner.get_query_text()), .error = error.message};
   }

@@ -297,6 +297,11 @@ ExpressionList ExpressionBuilder::expand_record(const ExpressionPtr& record) {
     throw SqlError(SqlState::kWrongObjectType, "type {} is not composite",
                    get_display_name(record->type));
   }
+  // The fields of coalesce(row, NULL) are plain columns, which indexes and updatable views need.
+  if (record->kind == ExpressionKind::kCoalesce && record->children.size() == 2 &&
+      record->children[1]->kind == ExpressionKind::kConstant &&
+      record->children[1]->value.is_null())
+    return expand_record(record->children[0]);
   ExpressionList fields(get_record_fields(record->type.id).size());
   for (size_t index = 0; index < fields.size(); ++index) {
     count_repeated_operand(*record);

@@ -81,3 +81,47 @@ def test_dumped_query_combines_lsn_with_text(database):
     for target in (database, copy):
         output = target.run_script("TABLE slots ORDER BY a; TABLE positions; SELECT get_lsn()")
         check_equal(output.splitlines(), ["F/0|t|F/0|idle|f", "none||||", "none", "none"])
+
+
+def test_dumped_view_reads_lsn_of_another_view_as_text(database):
+    """BAK-2: the first view binds with either type, and the second one only with text."""
+    database.run_script(LEGACY_SETTINGS + """
+        CREATE VIEW positions AS SELECT restart_lsn FROM pg_replication_slots WHERE false;
+        CREATE VIEW lengths AS SELECT count(length(restart_lsn)) FROM positions
+          WHERE restart_lsn <> '';""")
+    check_equal(database.run_script("TABLE lengths"), "0")
+
+
+def test_dumped_fields_of_calls_keep_names_and_overloads(database):
+    """BAK-2: for (call).*, the cast of a field, and the field of a set-returning call."""
+    database.run_script(OVERLOADS + LEGACY_SETTINGS + OUTPUT_VIEWS + """
+        CREATE FUNCTION get_price(OUT price positive, OUT id int) LANGUAGE sql AS 'SELECT 1, 2';
+        CREATE VIEW expanded AS SELECT get_type_name(price), id FROM (SELECT (get_price()).*) s;
+        CREATE VIEW converted AS SELECT (get_price()).price::text;
+        CREATE VIEW listed AS SELECT (list_prices()).price;""")
+    output = database.run_script("TABLE expanded; SELECT price FROM converted; TABLE listed")
+    check_equal(output.splitlines(), ["int|2", "1", "1"])
+
+
+def test_dumped_row_expansion_has_plain_columns(database):
+    """BAK-2: a view of (alias).* stays updatable, uses indexes, and can be ordered by a column."""
+    database.run_script(LEGACY_SETTINGS + """
+        CREATE TABLE items (id int PRIMARY KEY, price int); INSERT INTO items VALUES (1, 5);
+        CREATE VIEW swapped AS SELECT (item).* FROM items item (price, id);
+        CREATE VIEW nested AS
+          SELECT (item).* FROM items item WHERE EXISTS (SELECT FROM items item (number));
+        CREATE VIEW ordered AS SELECT DISTINCT (item).* FROM items item (key) ORDER BY item.key;""")
+    database.run_script("UPDATE swapped SET price = price + 1; UPDATE nested SET id = id + 1")
+    check_equal(database.run_script("SELECT id, price FROM ordered"), "2|6")
+    assert "Key Lookup" in database.run_script("EXPLAIN SELECT * FROM swapped WHERE id = 2")
+
+
+def test_dump_of_0_8_keeps_implicit_cast_of_lsn(database):
+    """BAK-2: also for an LSN of another view or of a table."""
+    database.run_script("""
+        SET tessera.legacy_dump = '0.8';
+        CREATE TABLE marks AS SELECT 'F/0'::pg_lsn AS lsn;
+        CREATE VIEW positions AS SELECT lsn FROM marks;
+        CREATE VIEW lengths AS SELECT length(lsn) FROM positions;""")
+    output = database.run_script("TABLE lengths; SELECT pg_typeof(lsn) FROM positions")
+    check_equal(output.splitlines(), ["3", "pg_lsn"])

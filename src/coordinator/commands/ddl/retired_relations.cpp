@@ -105,7 +105,10 @@ Task<bool> try_remove_rewrites(LoopContext& loop) {
     const std::unique_ptr<SqlError> error = co_await try_in_new_session(
         loop, record.source.database_oid,
         [&](SessionContext& session) { return remove_rewrite(session, record, is_waiting); });
-    if (!error) continue;
+    if (!error) {
+      spdlog::info(R"(removed the former rows of table "{}")", record.source.name);
+      continue;
+    }
     spdlog::debug(R"(keeping the former rows of table "{}": {})", record.source.name,
                   error->message);
     is_finished = false;
