@@ -20,12 +20,14 @@ The repair had kept most rows in that case, and silently lost some.
   has no writes, and recovery waits as well. The same holds for an abort after a failover, because the former primary can have a `COMMIT` entry.
 - **So does the second phase,** since a survivor with only the prepared writes needs the decision, which expires after 24 h. Waiting for it in the commit would record every worker that dies within
   100 ms after DDL. The rounds of expiry do it instead, every 45 minutes. A new primary does not know what a dead replica has, so a worker that dies before the next round can be recorded without need.
-- **Only participants wait.** Asking every shard would make all DDL depend on all shards. So `VALIDATE CONSTRAINT`, which locks one shard, can outlast a lost update that had made a row valid.
-  That is a lost latest commit, like one that breaks a foreign key.
+- **Only participants wait.** Asking every shard would make all DDL depend on all shards. The validation of a check [locks all shards of its table](bugs/validated-check-outlasts-lost-update.md) for that reason.
+  That of a foreign key does not, since any lost commit can break a foreign key.
 - **The record has a log index for each shard.** With a flag, a primary could rely on one that the controller is just clearing. With an index, each change raises it, and only the primary's report of that index clears it.
 - **Lost tables are found by comparing versions, not stored.** An older copy of a directory has no list of names, and a list would also refuse a table for a lost `COMMENT`. Every statement that moves rows changes a
   version on the table's shards, so a table that agrees with the catalog is whole. It has its earlier rows if both have lost the change.
 - **The first abandonment had cleared the outdated replicas,** so the second would not have known of an older copy. They now move into the record.
+- **The record is only as durable as the map.** After a restore of etcd, the controller takes it from any node that has a later map. If only the lost workers had one, the run equals
+  one without that DDL, in which `abandon` must succeed. Refusing after every recovery of the metadata would cover an empty etcd, but not a backup that has the survivor's last map.
 
 ## Cost
 

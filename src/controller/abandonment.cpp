@@ -104,9 +104,9 @@ SqlError make_table_loss_error(const StateChange& change, const proto::ClusterNo
       .with_detail(absl::StrJoin(descriptions, "\n"))
       .with_hint(
           "Start the worker, or restore the archive into a new cluster with `tessera restore URL`. "
-          "With --accept-table-loss, the shards continue without those changes, and the affected "
-          "tables refuse all statements until you drop them. `tessera restore URL --table` can "
-          "then restore each one.");
+          "With --accept-table-loss, the shards continue without those changes. An affected table "
+          "then refuses all statements until you drop it, or has its earlier definition and rows "
+          "if the catalog has lost the changes too. `tessera restore URL --table` can restore it.");
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "coordinator/backup/backup_service.h"
 #include "coordinator/backup/standby_state.h"
 #include "coordinator/commands/ddl/distribution.h"
+#include "coordinator/commands/ddl/lost_tables.h"
 #include "coordinator/commands/ddl/search_configurations.h"
 #include "coordinator/commands/ddl/sequence_ddl.h"
 #include "coordinator/commands/indexes/index_storage.h"
@@ -164,6 +165,8 @@ Task<Value> run_table_check(Call call) {
       co_await call.session.catalog.find_table(name, SessionCatalog::Source::kCatalog);
   if (!table || table->kind != RelationKind::kTable) throw make_undefined_table_error(name);
   (co_await call.session.access.load_rights()).require_ownership(*table);
+  if (can_be_lost(call.session.loop, *table))
+    co_await reject_lost_table(call.session.loop, call.session.transaction, *table);
   co_return Value::from_integer(co_await kCheckTable(call.session, table));
 }
 

@@ -127,6 +127,8 @@ def test_forced_abandonment_leaves_no_partial_table(start_cluster, catalog_loses
     lose_workers(cluster, roles)
     force_abandonments(cluster, roles, "public.random_keys_0")
     check_equal(read_rows(session, "TABLE random_keys_0"), LOST_TABLE_ERROR)
+    for function in ("tessera_check_indexes", "tessera_check_replicas"):
+        check_equal(read_rows(session, f"SELECT {function}('random_keys_0')"), LOST_TABLE_ERROR)
     check_equal(read_rows(session, "SELECT count(*) FROM unchanged"), [(200,)])
     check_and_drop_tables(session, earlier_rows, later_rows)
 

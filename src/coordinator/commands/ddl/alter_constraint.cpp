@@ -16,6 +16,16 @@
 namespace tessera {
 namespace {
 
+// Takes kOnlineChangeLock on all shards of `table`, instead of only the first. They then pass the
+// replica barrier, so no abandonment loses the writes that have made the rows valid.
+Task<> enlist_table_shards(SessionContext& session, const RelationDescriptor& table) {
+  co_await session.access_share_locks.lock_table(table);
+  co_await lock_on_shards(session, table, {kOnlineChangeLock});
+  ShardRequest request = make_lock_request(session, table, {LockMode::kShare});
+  request.relation_lock = {kOnlineChangeLock};
+  co_await run_lock_request(session, std::move(request));
+}
+
 // Removes and returns the checks of descendants that have the name of one in `constraints`, which
 // replaces them.
 std::vector<CheckConstraint> take_partition_checks(RelationDescriptor& table,
@@ -207,8 +217,9 @@ Task<> TableAlteration::change_constraint(const ast::AlterAction& action) {
   const auto check =
       std::ranges::find(table_.check_constraints, action.name, &CheckConstraint::name);
   if (is_validation && check != table_.check_constraints.end()) {
-    if (!std::exchange(check->is_validated, true)) add_check_test(*check, /*is_enforced=*/true);
-    co_return;
+    if (std::exchange(check->is_validated, true)) co_return;
+    add_check_test(*check, /*is_enforced=*/true);
+    co_return co_await enlist_table_shards(session_, *stored_);
   }
   co_await store_changes();
   const auto stored_key = std::ranges::find(table_.foreign_keys, action.name, &ForeignKey::name);
