@@ -31,7 +31,7 @@ FUZZ_SECONDS ?= 15
 SANITIZER_SEED_COUNT ?= 10
 # One protection each of statements, commits, snapshots and leases. Empty selects all of them.
 MUTATIONS ?= statement_repeated_without_undo commit_ignores_precommit_work \
-  worker_snapshot_from_clock_alone result_without_lease
+  worker_snapshot_from_clock_alone lock_of_a_former_primary_counts
 # The test programs that start threads of their own.
 THREADED_TESTS := runtime_test rpc_test metadata_test pgwire_test
 # The test programs that run in virtual time, and so have no timeouts.
