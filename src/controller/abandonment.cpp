@@ -61,8 +61,14 @@ std::map<NodeId, std::vector<ShardId>> list_lagging_survivors(
                      R"(worker "{}" has the last replica of shard {})", worker.name(), shard.id())
           .with_hint("Start the worker, or restore a backup into a new cluster.");
     }
+    // Half of the replicas intersect every majority, so one of them has each committed entry.
+    const bool can_lose_commits =
+        !worker.is_abandoned() && 2 * survivor_ids.size() < get_old_replicas(shard).size();
     const auto can_lack_schema_change = [&](NodeId id) {
-      return has_missing_log(shard, id) || has_schema_lag(change.get_node(id), shard.id());
+      if (has_missing_log(shard, id)) return true;
+      const proto::ClusterNodeRecord& node = change.get_node(id);
+      return has_unknown_schema_lag(node, shard.id()) ? can_lose_commits
+                                                      : has_schema_lag(node, shard.id());
     };
     if (!has_replica(shard, worker.id()) ||
         !std::ranges::all_of(survivor_ids, can_lack_schema_change))
@@ -87,8 +93,15 @@ std::string describe_lagging_survivor(const StateChange& change, NodeId survivor
            " has started with an older copy of its directory. It lacks the changes of all tables "
            "since that copy.";
   }
+  const bool is_unknown = std::ranges::any_of(
+      shard_ids, [&](ShardId shard_id) { return has_unknown_schema_lag(survivor, shard_id); });
+  if (is_unknown && lag.object_names().empty()) {
+    return subject +
+           " has not caught up since the metadata store lost writes. It can lack changes of any "
+           "table.";
+  }
   const bool is_truncated =
-      std::cmp_greater_equal(lag.object_names_size(), SchemaLag::kMaxObjectCount);
+      is_unknown || std::cmp_greater_equal(lag.object_names_size(), SchemaLag::kMaxObjectCount);
   return fmt::format("{} has missed changes of: {}{}.", subject,
                      absl::StrJoin(lag.object_names(), ", "), is_truncated ? " and others" : "");
 }

@@ -153,6 +153,7 @@ bool recover_outdated_metadata(StateChange& change) {
     node.clear_has_verified_log();
     change.mark_changed(node);
   }
+  add_unknown_schema_lags(change);
   return true;
 }
 

@@ -31,6 +31,14 @@ SchemaLag select_current_entries(const ClusterState& state, NodeId sender_id,
   return lag;
 }
 
+// Without a serving primary, a replica cannot know whether it lags.
+bool follows_serving_primary(const StateChange& change, const proto::ClusterNodeRecord& node,
+                             const proto::ClusterShardRecord& shard) {
+  const NodeMonitor& monitor = change.monitor;
+  return monitor.is_serving(change.get_node(shard.primary()), shard) &&
+         monitor.has_current_replica(node, shard) && monitor.is_caught_up(node, shard.id(), 0s);
+}
+
 }  // namespace
 
 SchemaLagEditor::SchemaLagEditor(StateChange& change) : change_(change) {
@@ -86,7 +94,10 @@ void update_schema_lags(StateChange& change) {
   for (const auto& [id, node] : state.nodes) {
     SchemaLag& lag = editor.open_lag(id);
     std::erase_if(lag.log_indexes, [&](const auto& entry) {
-      return node.is_abandoned() || !has_replica(state.shards.at(entry.first), node.id());
+      const proto::ClusterShardRecord& shard = state.shards.at(entry.first);
+      return node.is_abandoned() || !has_replica(shard, node.id()) ||
+             (entry.second == kUnknownSchemaLagIndex &&
+              follows_serving_primary(change, node, shard));
     });
     std::erase_if(lag.outdated_shard_ids, [&](ShardId shard_id) {
       const proto::ClusterShardRecord& shard = state.shards.at(shard_id);
@@ -95,6 +106,24 @@ void update_schema_lags(StateChange& change) {
     });
   }
   editor.store_lags();
+}
+
+void add_unknown_schema_lags(StateChange& change) {
+  SchemaLagEditor editor(change);
+  for (const proto::ClusterShardRecord& shard : change.next.shards) {
+    for (const NodeId node_id : shard.replicas())
+      editor.open_lag(node_id).log_indexes.try_emplace(shard.id(), kUnknownSchemaLagIndex);
+  }
+  editor.store_lags();
+}
+
+bool has_unknown_schema_lag(const proto::ClusterNodeRecord& node, ShardId shard_id) {
+  const proto::SchemaLagRecord& lag = node.schema_lag();
+  const auto entry =
+      std::ranges::lower_bound(lag.shards(), shard_id, {}, &proto::SchemaLagRecord::Shard::id);
+  return entry != lag.shards().end() && entry->id() == shard_id &&
+         entry->log_index() == kUnknownSchemaLagIndex &&
+         !std::ranges::binary_search(lag.outdated_shard_ids(), shard_id);
 }
 
 void adopt_schema_lag(const proto::ClusterNodeRecord& node, proto::ClusterNodeRecord& recorded) {

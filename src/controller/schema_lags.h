@@ -27,6 +27,13 @@ class SchemaLagEditor {
 // removed.
 void update_schema_lags(StateChange& change);
 
+// For a recovery of the metadata: gives each replica without a log index kUnknownSchemaLagIndex.
+// update_schema_lags removes that entry once the replica has caught up with a serving primary.
+void add_unknown_schema_lags(StateChange& change);
+
+// True if kUnknownSchemaLagIndex is all that the SchemaLag of `node` has for the shard.
+bool has_unknown_schema_lag(const proto::ClusterNodeRecord& node, ShardId shard_id);
+
 // Adds the SchemaLag of `node`, from a map that the metadata store has lost, to `recorded`.
 void adopt_schema_lag(const proto::ClusterNodeRecord& node, proto::ClusterNodeRecord& recorded);
 

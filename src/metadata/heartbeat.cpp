@@ -43,7 +43,10 @@ void apply_map_delta(const proto::ClusterMapDelta& delta, ClusterMap& map) {
     map.abandonment_version = std::max(map.abandonment_version, node.abandonment().map_version());
     map.lost_id_block = std::max(map.lost_id_block, node.abandonment().max_id_block());
     map.schema_lags.erase(node.id());
-    if (node.has_schema_lag()) map.schema_lags[node.id()] = decode_schema_lag(node.schema_lag());
+    SchemaLag lag = decode_schema_lag(node.schema_lag());
+    std::erase_if(lag.log_indexes,
+                  [](const auto& entry) { return entry.second == kUnknownSchemaLagIndex; });
+    if (lag != SchemaLag()) map.schema_lags[node.id()] = std::move(lag);
     if (node.is_removed()) {
       map.nodes.erase(node.id());
       continue;

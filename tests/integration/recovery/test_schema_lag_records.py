@@ -38,7 +38,7 @@ def test_validation_is_recorded_for_all_shards(start_cluster):
     check_equal(run_until_success(session, "SELECT sum(amount) FROM orders"), [(200,)])
 
 
-def abandon_after_etcd_restore(cluster, has_backup, restarted_names):
+def abandon_after_etcd_restore(cluster, has_backup, restarted_names, expected_text):
     """Restores etcd to a state without the survivor's schema lag, and expects a refusal."""
     session = cluster.open_session()
     session.run_query(CREATION)
@@ -64,8 +64,10 @@ def abandon_after_etcd_restore(cluster, has_backup, restarted_names):
         logs = [cluster.read_log(name) for name in cluster.list_nodes("controller")]
         return any("metadata is outdated" in log for log in logs)
 
-    wait_until(has_recovered_metadata)
-    check_refusal(cluster, roles, "public.orders")
+    # Without a running coordinator, no node has a later map than the backup.
+    if not has_backup or "coordinator-1" not in restarted_names:
+        wait_until(has_recovered_metadata)
+    check_refusal(cluster, roles, expected_text)
 
 
 @pytest.mark.namespaces
@@ -73,13 +75,26 @@ def abandon_after_etcd_restore(cluster, has_backup, restarted_names):
 def test_schema_lag_survives_etcd_restore(start_partitioned_cluster, has_backup):
     """REP-13, REP-7: the controller recovers the record from a running coordinator's map."""
     cluster = start_partitioned_cluster(workers=3, shards=4)
-    abandon_after_etcd_restore(cluster, has_backup, cluster.list_nodes("controller"))
+    names = cluster.list_nodes("controller")
+    abandon_after_etcd_restore(cluster, has_backup, names, expected_text="public.orders")
+
+
+@pytest.mark.namespaces
+def test_abandon_refuses_after_etcd_loss_without_running_nodes(start_partitioned_cluster):
+    """REP-13: after a restart of all nodes that have known the record, the lag is unknown."""
+    cluster = start_partitioned_cluster(workers=3, shards=4)
+    names = cluster.list_nodes("controller") + cluster.list_nodes("coordinator")
+    abandon_after_etcd_restore(
+        cluster, has_backup=False, restarted_names=names, expected_text="metadata store lost writes"
+    )
 
 
 @known_bug
 @pytest.mark.namespaces
-def test_etcd_loss_without_running_nodes_loses_schema_lag(start_partitioned_cluster):
-    """REP-13: the same after a restart of all nodes that have known the record."""
+def test_undetected_etcd_restore_loses_schema_lag(start_partitioned_cluster):
+    """REP-13: the same if etcd returns to a backup that has the survivor's last map."""
     cluster = start_partitioned_cluster(workers=3, shards=4)
     names = cluster.list_nodes("controller") + cluster.list_nodes("coordinator")
-    abandon_after_etcd_restore(cluster, has_backup=False, restarted_names=names)
+    abandon_after_etcd_restore(
+        cluster, has_backup=True, restarted_names=names, expected_text="metadata store lost writes"
+    )

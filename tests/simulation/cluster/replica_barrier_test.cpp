@@ -57,6 +57,33 @@ TEST_P(LaggingReplica, RefusalNamesTheTableAndLosesNothing) {
   EXPECT_EQ(read_key_range(), "200 1001 1200");
 }
 
+TEST_P(LaggingReplica, IsNotReliedOnAfterTheLossOfAllMetadata) {
+  ASSERT_EQ(run_with_retries(kRedistribution), "");
+  // The maps of all other nodes have the schema lag.
+  for (WorkerNode& worker : workers) worker.process.crash_process();
+  for (auto& coordinator : coordinators) coordinator.process.crash_process();
+  crash_controllers();
+  metadata.restore_records({});
+  restart_controllers();
+  lagging->process.restart_process();
+  simulator.run_for(10s);
+  ASSERT_EQ(abandon_worker(*lost.front()), "");
+  EXPECT_THAT(abandon_worker(*lost.back()), HasSubstr("since the metadata store lost writes"));
+  EXPECT_EQ(abandon_worker(*lost.back(), /*accepts_table_loss=*/true), "");
+}
+
+TEST_F(SchemaBarrier, ReliesOnAReplicaThatHasCaughtUpSinceTheLossOfAllMetadata) {
+  ASSERT_EQ(run_with_retries(kRedistribution), "");
+  crash_controllers();
+  metadata.restore_records({});
+  restart_controllers();
+  simulator.run_for(10s);
+  stop_lagging_worker();
+  lose_workers();
+  ASSERT_EQ(abandon_lost_workers(), "");
+  EXPECT_EQ(read_key_range(), "200 1001 1200");
+}
+
 TEST_P(LaggingReplica, IsReliedOnAfterItsCatchUp) {
   ASSERT_EQ(run_with_retries(kRedistribution), "");
   lagging->process.restart_process();
