@@ -18,7 +18,7 @@ The rejected options were not built, so they have no figures.
 | A new primary starts with such a round. | Its predecessor's pending round would be lost in a move. |
 | A write by key is tested against the round of its message, and a scan waits for one of its statement. | A round for each statement adds messages to routines. A write by key waits for all undecided writers of its row, so only a change of the primary can outdate it. |
 | A request by key that has changed no row is repeated if its snapshot is below the bound. | Repeating only those without a row needs the operators to report that. Locking a row twice is harmless. |
-| If a later locking request is already in flight, the ceiling is tested instead. | The repetition would overtake it. A group of a pipeline is undone if a member finds no row, so this concerns only the concurrent requests of one statement. Their result is still current, but a delayed commit of that key can get a timestamp below the bound. |
+| If a later locking request is already in flight, the ceiling is tested instead. An earlier one [does not prevent the repetition](bugs/missing-row-beside-insert-chunk.md). | The repetition would overtake it. A group of a pipeline is undone if a member finds no row, chunks with `ON CONFLICT` are sent one at a time, and concurrent changes of global indexes follow their statement's first bound. Raising the shard's clock afterwards would not suffice: a delayed commit can arrive between the read and that request. |
 | A commit is accompanied by an ordinary round. | Proposing the hint would make the commit timestamp stable for certain, but would raise the bounds of all readers to their hints, and so repeat their reads. |
 | An error carries one timestamp, which is both revealed and within the ceiling. | Three fields in `SqlError` save at most a round after an error. |
 | A status lookup waits for its round first. | Beside the round, `in progress` would need a ceiling from every voter. |

@@ -1,6 +1,7 @@
 #include "transaction/driver/request_stream.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "common/check.h"
 #include "common/prefetch.h"
@@ -192,10 +193,13 @@ Task<bool> RequestStream::confirm_response(const Call& call,
                                            const proto::ExecuteResponse& response) {
   co_await session_.wait_for_bound(round_);
   if (is_confirmed(response)) co_return true;
-  // A later request that is in flight must not precede the repetition.
+  // A later request that is in flight must not precede the repetition. It exists only in a
+  // pipeline's group, which is undone if a row is missing, beside a chunk that has inserted rows,
+  // or beside changes of global indexes, which are sent after their statement's first bound.
+  const auto later_streams = std::next(std::ranges::find(session_.streams, this));
   if (is_keyed_read(response) && !response.has_more() && !call.has_received_batch &&
-      std::ranges::count_if(session_.streams, &RequestStream::is_locking_rows) ==
-          (calls_.empty() ? 0 : 1)) {
+      std::none_of(later_streams, session_.streams.end(),
+                   std::mem_fn(&RequestStream::is_locking_rows))) {
     send_calls(call.list_inputs());
     co_return false;
   }

@@ -224,6 +224,36 @@ TEST_F(CommitBound, WriteThatFindsNoRowIsRepeatedAtTheBound) {
   EXPECT_GT(request_count, kStatementCount);
 }
 
+TEST_F(CommitBound, LockThatFindsNoRowBesideAnInsertPrecedesADelayedCommit) {
+  ASSERT_EQ(cluster_.run_query(writer_,
+                               "CREATE TABLE notes (id int, part int, body text,"
+                               " PRIMARY KEY (id, part));"
+                               "SELECT create_distributed_table('notes', 'id') IS NULL"),
+            "f");
+  // The first chunk of 4 MiB is in flight when the request for the lock is sent.
+  const std::string insertion = fmt::format(
+      "BEGIN; INSERT INTO notes SELECT {0}, part, repeat('x', 1000000)"
+      " FROM generate_series(1, 6) part UNION ALL SELECT {0}, 0, ''"
+      " FROM (SELECT id FROM accounts WHERE id = {1} AND balance = 1 FOR UPDATE) locked_accounts",
+      second_.id, first_.id);
+  // Loads the definitions into the caches.
+  ASSERT_EQ(cluster_.run_query(writer_, insertion + "; ROLLBACK"), "");
+  SqlClient& delayed_writer = open_client(cluster_, 1);
+  for (SqlClient* client : {&delayed_writer, &reader_})
+    ASSERT_EQ(cluster_.run_query(*client, make_balance_query(first_)), "0");
+  simulator_.run_for(1s);
+
+  simulator_.block_link(cluster_.coordinators[1].process, *first_.primary);
+  const Reply deposit = ScenarioCluster::start_query(delayed_writer, make_deposit(first_));
+  open_future_snapshot();
+  ASSERT_EQ(cluster_.run_query(writer_, insertion), "");
+  ASSERT_FALSE(deposit->has_value());
+  simulator_.heal_partitions();
+  ASSERT_EQ(cluster_.wait_for_reply(deposit), "");
+  // The INSERT has followed the snapshot, and has not found the deposit.
+  expect_deposit_after_snapshot();
+}
+
 TEST_F(CommitBound, WriteBelowTheBoundAppliesOnce) {
   for (const Duration offset : {Duration(40ms), Duration(1h)}) {
     cluster_.raise_worker_clock(*second_.primary, offset);
