@@ -26,8 +26,10 @@ The repair had kept most rows in that case, and silently lost some.
 - **Lost tables are found by comparing versions, not stored.** An older copy of a directory has no list of names, and a list would also refuse a table for a lost `COMMENT`. Every statement that moves rows changes a
   version on the table's shards, so a table that agrees with the catalog is whole. It has its earlier rows if both have lost the change.
 - **The first abandonment had cleared the outdated replicas,** so the second would not have known of an older copy. They now move into the record.
-- **The record is only as durable as the map.** After a restore of etcd, the controller takes it from any node that has a later map. If only the lost workers had one, the run equals
-  one without that DDL, in which `abandon` must succeed. Refusing after every recovery of the metadata would cover an empty etcd, but not a backup that has the survivor's last map.
+- **The record is only as durable as the map.** After a restore of etcd, the controller takes it from any node that has a later map. Only the lost workers can have had one, so every
+  recovery of the metadata also gives each replica an unknown lag, until it has caught up with a serving primary. That lag counts only if fewer than half of the replicas remain, and workers
+  do not see it: otherwise it would refuse the first abandonment, and block the forced takeover of two complete replicas.
+- **A backup of etcd that has the survivor's last map causes no recovery.** That run equals one without the DDL, in which `abandon` must succeed.
 
 ## Cost
 
