@@ -393,16 +393,18 @@ def execute_with_retries(connection, statement):
 @pytest.mark.exclusive
 @pytest.mark.parametrize("full_disk_count", [1, 2])
 def test_restore_fails_only_on_a_full_majority(
-    request, create_small_cluster, tmp_path, full_disk_count
+    request, create_cluster, create_small_cluster, tmp_path, full_disk_count
 ):
     """BAK-3: a restore repeats the writes that a full primary refuses until its failover."""
     if rerun_in_mount_namespace(request):
         return
-    cluster = create_small_cluster()
-    with create_table(cluster) as connection:
+    source_cluster = create_cluster(**SETTINGS)
+    with create_table(source_cluster) as connection:
         wait_until(lambda: try_insert(connection, 0))
-        cluster.run_tool("backup", tmp_path / "backup")
-        execute_with_retries(connection, "DROP TABLE documents")
+    source_cluster.run_tool("backup", tmp_path / "backup")
+    source_cluster.stop_nodes()
+    cluster = create_small_cluster()
+    with cluster.open_connection() as connection:
         limit_free_space(cluster, 20 * MIB, WORKERS[:full_disk_count])
         restore = cluster.run_tool("restore", tmp_path / "backup", check=False)
         if full_disk_count == 1:
