@@ -256,3 +256,38 @@ with f15a0048, in whose runs the virtual CPUs waited 2 to 17 s.
 | 0.8 | skewed, with `speculative_increments` | 33,348; 25,884; 24,904 | 54.3; 73.7; 77.8 | 72.2; 95.7; 98.8 | 25,647; 17,279; 12,512 | 9.3; 14.7; 20.2 | 35.8; 58.1; 57.9 | 1.30; 1.50; 1.99 | 1.50 |
 | 0.8 | superuser, uniform keys | 51,301; 38,020; 37,555 | 68.1; 68.6; 73.7 | 91.1; 86.0; 94.7 | 27,651; 27,175; 23,440 | 25.1; 21.1; 24.6 | 31.7; 26.8; 30.1 | 1.86; 1.40; 1.60 | 1.40 |
 | 0.8 | superuser, skewed keys | 33,328; 39,619; 10,336 | 75.8; 74.8; 456.7 | 175.1; 134.1; 634.9 | 36,983; 41,055; 13,215 | 7.0; 5.1; 20.5 | 22.8; 20.0; 66.0 | 0.90; 0.97; 0.78 | 0.90 |
+
+## Claims and the timestamp quorum
+
+41feb25b precedes both, and c1aaa509 has both. They ran alternately, three times each, with c1aaa509's scripts on an otherwise idle machine with 32 cores.
+In a run of 183 s, its CPUs waited for the host for 1.0, 1.9 and 5.1 s (41feb25b) and 2.6, 7.3 and 1.1 s (c1aaa509).
+
+`bench/run marketplace/main_job --buyers 200000 --seconds 6`:
+
+| Build | Form | Tessera, transactions/s | p99, ms | PostgreSQL, transactions/s | Ratio of medians |
+|---|---|---|---|---|---|
+| 41feb25b | uniform | 132,981; 141,791; 113,935 | 14.7; 13.2; 15.2 | 59,806; 61,115; 49,390 | 2.22 |
+| 41feb25b | skewed | 57,670; 78,748; 52,728 | 27.6; 18.9; 47.1 | 48,315; 46,254; 42,568 | 1.25 |
+| 41feb25b | procedures | 128,316; 147,844; 119,357 | 12.5; 9.7; 10.3 | 54,704; 51,295; 45,885 | 2.50 |
+| 41feb25b | speculative | 121,280; 129,428; 110,868 | 14.8; 10.5; 12.0 | 49,674; 47,776; 42,979 | 2.54 |
+| c1aaa509 | uniform | 141,326; 132,767; 168,871 | 13.1; 13.8; 12.2 | 52,405; 49,683; 54,911 | 2.70 |
+| c1aaa509 | skewed | 72,909; 50,134; 77,610 | 30.5; 52.2; 15.2 | 47,741; 41,296; 50,661 | 1.53 |
+| c1aaa509 | procedures | 147,343; 133,841; 158,854 | 10.7; 11.6; 10.1 | 54,092; 45,941; 53,667 | 2.75 |
+| c1aaa509 | speculative | 162,091; 127,363; 148,010 | 8.2; 9.6; 9.0 | 48,834; 41,437; 45,652 | 3.24 |
+
+Only the speculative form's median lies outside the range of 41feb25b.
+
+A draft of `bench/run marketplace/feature_costs`, which kept one slot through both runs that need it, gave these transactions/s, in the order of execution.
+The last column has the lookups/s of the reader in its two runs.
+
+| Build | Alone | Role | Reader | Alone | Slot | All three | Alone | Lookups/s |
+|---|---|---|---|---|---|---|---|---|
+| 41feb25b | 177,539 | 130,408 | 120,714 | 186,009 | 134,232 | 79,438 | 142,062 | 284; 329 |
+| 41feb25b | 189,106 | 132,543 | 128,808 | 158,236 | 135,248 | 78,609 | 134,545 | 338; 330 |
+| 41feb25b | 145,339 | 124,003 | 91,495 | 161,898 | 147,789 | 87,859 | 151,814 | 261; 335 |
+| c1aaa509 | 157,799 | 147,183 | 158,387 | 155,734 | 141,082 | 169,546 | 162,283 | 385; 473 |
+| c1aaa509 | 134,453 | 118,596 | 145,861 | 129,986 | 132,977 | 145,622 | 137,246 | 456; 359 |
+| c1aaa509 | 145,140 | 156,610 | 208,937 | 196,966 | 169,894 | 166,128 | 174,067 | 388; 444 |
+
+With all three, c1aaa509 averages 160,400. Alone, it averages 154,900, and 41feb25b 160,700. So the quorum's price is within the noise on one machine.
+The role's share of 91% may be an effect of its position in the order, since the role with a reader and a slot loses nothing; no other order was run.
