@@ -186,6 +186,7 @@ Entries describe the code as it was when they were written. The [manual](../docs
 | Entry | Subject |
 |---|---|
 | [fleet-at-brief-size](fleet-at-brief-size.md) | Where the time goes on 40 workers at 50,000 transactions/s: the starting point of the speed work. |
+| [fleet-with-claims-and-quorum](fleet-with-claims-and-quorum.md) | Where the time goes on 40 workers with claims and the timestamp quorum. |
 | [fleet-time](fleet-time.md) | Where the time goes on 102 workers. |
 | [production-fleet](production-fleet.md) | What stopped 250,000 transactions/s on separate machines, and the peak of 100 workers. |
 | [fleet](fleet.md) | What limited 40 and 1,000 machines. |

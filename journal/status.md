@@ -2,19 +2,40 @@
 
 [Known issues](../docs/known-issues.md) lists the open bugs, and [performance](../docs/performance.md) has the figures. This page says what has been tried, and what has not.
 
-## Unfinished work in the history
+## Hot rows
 
-Revert the second commit of a row to continue. Neither has passed the whole of `.ci/run`, or had an independent test.
+[Claims](claims.md) have ended the collapse, also [on 40 workers](fleet-with-claims-and-quorum.md). These targets are missed or not shown:
 
-| Work | Last commit | Taken out by | State |
-|---|---|---|---|
-| Claims for every increment, without a fallback to the exclusive lock | 984fd105 | 4d45c9b3 | It recovered from the seven triggers that ran, in one small run each. Its `journal/claims.md` lists 12 open items, among them guards on escrow columns and the migration of claims. It changes messages, so it needs a gate unless it is part of 0.9. Its assertion of no exclusive increments exempts forced spills, which needs a review. DDL on busy tables and increments in triggers are not started. |
-| The members, rounds and generations of the timestamp quorum | 440d1623 | f88a5448 | Its simulation passed 3,000 seeds. No transaction uses it. Its `journal/timestamp-quorum.md` lists the rest; the recovery from the shards' ceilings lacks a fence. |
+- **Interactive transactions on default tables** serve 5,000/s on 40 workers, against a target of 6,500. A checkout holds its row for 4.5 round trips between nodes. [Overlapping the `COMMIT`'s round with `PREPARE`](hot-rows.md) could gain up to 45%.
+- **`ADD COLUMN`** paused 40 workers for 0.5 to 1.2 s with 8,400 connections. It also waits for a hot row's whole exclusive queue.
+- **The on-sale** needs 17 µs per checkout on the hot shard's loop for 60,000/s. [Performance](../docs/performance.md) has the rate, and the effect of a spike.
+- Not measured: 102 workers, and a sell-out on separate machines.
+- **Counters** with upserts or statement triggers [miss 1.5 times PostgreSQL](ledger-claims.md), because of their round trips. `nextval` after an increment, `UPDATE ... FROM`, deferred constraints, `NOTIFY` and tables with `UPDATE` row triggers still lock exclusively.
+- With `speculative_increments`, lock probes get 40001 for uncontended rows too, where 0.8 answered.
+- Trap 2 and the in-flight commit of trap 9 have tests but no failing mutation. Most directed fault scenarios use exclusive increments, so claims meet faults mainly in `ClaimFaults`, `LedgerClaimFaults` and `faults.runner --sales`.
+
+## Timestamps
+
+The [quorum](timestamp-quorum.md) has replaced all five mechanisms. What remains:
+
+- **Abandoned workers that keep running** still confirm commits if their side has the quorum's majority, as with three workers.
+- A keyed request that finds no row tests only the ceiling while a later one is in flight. [An argument](commit-bounds.md), and no test, says that this misorders nothing.
+- The variants of the rounds are [decided on one machine](timestamp-quorum.md); on 40 workers, noise hid their differences. The switch without a commit's round was not built.
+- A multi-shard autocommit write, and a routine's first statement, wait for their round before they start.
+- On real processes, stopped monotonic clocks were not tested under load. Reads probably repeat often while timestamps are ahead of the wall clocks.
+- Not started: follower reads, and a tree of workers for the resolved timestamp.
+- `admin wait` can probably succeed while a larger generation is pending. The wait in a graceful stop has no directed test, and a forced takeover's lost ceiling no mutation.
+
+## Abandonments and old releases
+
+- The [replica barrier](replica-barrier.md) has replaced the repair. A restore of etcd that no node can detect loses its records. A table whose change is lost in both the catalog and its shards serves its earlier rows
+  after `--accept-table-loss`. Its independent test had pauses and kills, but no partitions.
+- [Old definitions are converted once](converting-old-definitions.md). That entry lists the four rules that remain in the binder. Two forms in dumps of 0.5 do not load: an `OUT` parameter named `ordinality`
+  beside `WITH ORDINALITY`, and schema-qualified columns of `pg_replication_slots` in a view that uses an LSN as text.
 
 ## What the merge of 0.9 still lacks
 
-- **Lookups on all shards and expiry are slower than in 04f9b676,** which took snapshots from clocks ([figures](merge-of-0.9.md)). The timestamp quorum is to replace the snapshot rounds.
-- **An ordinary role gets less than the superuser's rate,** because each of its transactions reads shard 0. The same quorum is to remove that.
+- Lookups on all shards, expiry and TPC-C were slower than in 04f9b676 ([figures](merge-of-0.9.md)), and have not been compared again with the timestamp quorum.
 - `ATTACH` gives 0A000 for a table with column privileges, and for some tables with another column order. [The reference](../docs/reference/partitions.md) lists them.
 - The generators of DDL and of backups have run hundreds of seeds with the new features, not thousands.
 - `MERGE` and upserts under a policy with a correlated subquery took 25 to 55 times PostgreSQL's time, and row movement under triggers 6 to 12 times, with a development build on a loaded machine.
@@ -24,39 +45,29 @@ Revert the second commit of a row to continue. Neither has passed the whole of `
 
 | Bug | Attempts | Untried |
 |---|---|---|
-| [Random keys before a lost redistribution](bugs/random-keys-before-redistribution.md) | Two failed, the second with a chained manifest | |
-| [A second abandonment during a repair](bugs/second-abandonment-during-repair.md) | The missing rows are saved, not restored | Detecting a lost repair that did not rewrite its table |
-| [A lost update of primary keys](bugs/lost-key-update-hides-rows.md) before a lost redistribution | Omitted rows are saved, but others are repeated | A row identity that survives such an update |
-| [A dropped root after a lost `DETACH`](bugs/abandonment-loses-attached-rows.md) | None, because the repair is to be replaced | |
-| Stopped clocks and [the bootstrap superuser's sequences](bugs/stopped-clocks-keep-sequence-range.md), an outage of shard 0, or a snapshot whose coordinator and worker [both stop](bugs/stopped-clock-breaks-snapshot-order.md) | [Reads, writes](confirmation-rounds.md) and [other cached definitions](bugs/stopped-clocks-extend-definition-lease.md) are confirmed | |
-| [A clock's step just before a partition](bugs/clock-step-inverts-feed.md) inverts a feed | Limiting the rise failed | Following only the median clock at once |
-| [Restarts during a partition](bugs/restarts-in-partition-invert-feed.md) invert a feed | Continuing from the recovered clock failed | Storing the leading clock |
 | [A cursor's settings](bugs/cursor-keeps-time-zone.md) below a sort or in a join key | One for each failed | |
 | [The calls of a `FOR UPDATE` query follow the lock](bugs/call-follows-row-lock.md) | One corrected most cases, but repeated the writes of existing programs | |
 | The collation of a set-returning SQL function's column | Refusing it would break ordinary statements | The body's collations at binding time |
 | An old snapshot's `tableoid` in a default partition | The same | The partitions of the snapshot |
 
-[No fix exists](undetectable-faults.md) for block images without witnesses, abandoned workers that keep running, and a paused holder of an advisory lock. The same holds for what
-[no replay can compute](retired-relations.md), an [older copy](bugs/older-copy-before-redistribution.md) of a redistributed table, the overloads of a backup of 0.4, and an LSN plus 1 of a commit of 0.4.
-The repair after an abandonment had lost data in each of the eight independent runs that tested it.
+[No fix exists](undetectable-faults.md) for block images without witnesses, abandoned workers that keep running, and a paused holder of an advisory lock. The same holds for
+the overloads of a backup of 0.4, and an LSN plus 1 of a commit of 0.4.
 
 ## Errors and waits
 
 - Attempts failed at:
-  - [55006 for DDL in routines, two open `CREATE INDEX` statements, and `NOWAIT` beside a commit in doubt](bugs/open-needless-errors-and-waits.md)
+  - [55006 for DDL in routines, and two open `CREATE INDEX` statements](bugs/open-needless-errors-and-waits.md)
   - [a needless 23503](bugs/check-of-deleted-row-fails.md), [`FOR` over a failing row](bugs/loop-fails-for-unread-row.md) and [a subquery beside `FOR UPDATE`](bugs/locking-sort-refuses-subquery.md)
   - [checkpoints of prepared writes](bugs/checkpoint-of-prepared-writes-blocks-loop.md), [two hung disks](bugs/primary-with-hung-disk-never-refuses.md) and [a full disk beside a dead replica](bugs/full-disk-beside-dead-replica.md)
   - a large `DELETE` [on full disks](bugs/delete-exhausts-full-disks.md), and [its reclamation](bugs/large-delete-is-reclaimed-late.md)
   - stalled logins, and the memory of long `COPY` lines and of thousands of scans
 - Fixed in part: [a cursor's changed operand](bugs/cursor-fails-for-operand-of-union.md), [a cursor beside `REINDEX`](bugs/reindex-fails-cursor.md),
   [writes to a table that is newer than the snapshot](bugs/insert-refuses-newer-table.md), and [a violating update that waits](bugs/violating-update-waits-for-lock.md).
-- A change of roles in doubt [blocks unrelated statements](bugs/ddl-in-doubt-blocks-lookups.md). A catalog row for each role is untried.
-- Without an attempt: [the last slot during an outage](bugs/outage-prevents-slot-invalidation.md), [clock steps that invalidate a slot later](bugs/clock-step-invalidates-current-slot.md),
+- A change of roles in doubt [blocks logins](bugs/ddl-in-doubt-blocks-lookups.md). A catalog row for each role is untried.
+- Without an attempt: [the last slot during an outage](bugs/outage-prevents-slot-invalidation.md),
   type changes under a unique pattern index, `populate_record` in a stored expression, `SELECT INTO` over a failing join, and the leak of revocation counts.
 - These need a feature: [a restarted coordinator without shard 0](bugs/restarted-coordinator-needs-shard-0.md), and the revocation of certificates.
 - The 40001 and 40P01 of early release and hidden speculation [stay by decision](early-release-stays.md).
-- **Hot rows collapsed on 102 workers.** [Claims](claims.md) remove the fallbacks that caused it, and have run on one machine only. [fleet-time](fleet-time.md) lists what else stands in the way.
-- **The largest costs of correctness:** each write before a `COMMIT` waits for a follower, and each transaction of an ordinary role reads shard 0. [Neither is measured](cost-of-fixes.md) across machines.
 
 ## Tests
 
@@ -74,21 +85,12 @@ The repair after an abandonment had lost data in each of the eight independent r
 - With links of 100 ms, 12 clients of one row wait up to 20 s, as in 0.6. After a partition, two moves took 30 s once with 0.6, and in none of 13 later runs.
 - A load of row locks committed 17 to 28% less than with 0.6, on shared cores and with a development build.
 - `EXISTS` omits the calls of a window function's argument. PostgreSQL does not.
-- With `tessera.clock_snapshots`, a clock's step just before a partition may invert a feed.
 - `test_keys_of_pending_checks_are_spilled` takes twice as long as with 0.8, [probably because it reads spilled rows](merge-of-0.9.md).
 - Concurrent `SERIALIZABLE` DDL on unrelated objects often gives 40001.
 - Streams with many DDL transactions seem slower than in 0.4.
 - `create_distributed_table` of a table with a definition of 7 MB took 23 s, against 3 s in 0.5.
 - Two of 1,200 random reports with correlated subqueries and a small `work_mem` took over 20 s, and under 1.5 s in PostgreSQL.
 - [postgresql-conformance](postgresql-conformance.md) lists the remaining differences in PostgreSQL's regression files.
-
-## Snapshots
-
-- Snapshots use rounds by default, because [time leases](time-intervals.md) depend on the clocks' rates.
-- The mix keeps far less than the target of 95% beside a reader. The reader's wait could overlap its first read.
-- One unavailable shard returns the whole cluster to rounds, which matters on a large fleet.
-- Rounds left the mix a quarter of its rate [on 102 workers](fleet-time.md). Not measured: 300 workers, and the cost of a REPEATABLE READ lookup beside a READ COMMITTED one.
-- Not started: follower reads, and a tree of workers for the resolved timestamp.
 
 ## Throughput
 
