@@ -18,6 +18,7 @@
 
 The [quorum](timestamp-quorum.md) has replaced all five mechanisms. What remains:
 
+- **An ordinary role** kept 91% of the superuser's rate [on one machine](release-measurements.md), against a target of 95%, with a noise of 10 to 15%. On 40 workers it kept 92 and 99%.
 - **Abandoned workers that keep running** still confirm commits if their side has the quorum's majority, as with three workers.
 - A keyed request that finds no row tests only the ceiling while a later one is in flight. [An argument](commit-bounds.md), and no test, says that this misorders nothing.
 - The variants of the rounds are [decided on one machine](timestamp-quorum.md); on 40 workers, noise hid their differences. The switch without a commit's round was not built.
@@ -119,7 +120,7 @@ the overloads of a backup of 0.4, and an LSN plus 1 of a commit of 0.4.
 ## Failures
 
 - The formats are recorded, so a later change needs a gate. No release before 0.9 can take part in a rolling upgrade, so CI upgrades between two version ranges of one build.
-- A coordinator that restarts while shard 0 is down cannot use tables, and cached views, types and sequences expire. The catalog needs copies on other shards.
+- A coordinator that restarts while shard 0 is down cannot use tables. The catalog needs copies on other shards.
 - Most pause targets hold only in the simulation. The loss of etcd's leader with a worker takes 1.5 to 2.2 s, and a silent zone with an election of etcd
   probably over 2 s. After two workers have been paused, detecting the next pause takes 1.2 s.
 - A killed coordinator gave a p99 of 465 ms, against 51 ms in 0.3, in [single runs at unequal rates](release-measurements.md). It may be a regression.
@@ -148,7 +149,7 @@ the overloads of a backup of 0.4, and an LSN plus 1 of a commit of 0.4.
 ## Production
 
 - **The day does not hold 250,000 transactions/s.** Without events, 40 workers reach 232,000 to 249,000 at a p99 of 229 to 403 ms. `ADD COLUMN` then stalls the mix for 21 s, the rate
-  does not recover, and the archive and the feed fall behind. None of these three has an expected failure.
+  does not recover, and the archive and the feed fall behind. None of these three has an expected failure. That run preceded claims and the timestamp quorum.
 - The peak on 100 workers is 750,000, at 69% of linear scaling. No old build ran on those machines.
 - The archive lags 6.7 s in a rolling upgrade, probably because a stopping coordinator does not give it up.
 - The day's benchmark has not run on data larger than memory, or with `--hosts` on real machines. Its load has gaps between segments.
@@ -172,8 +173,7 @@ the overloads of a backup of 0.4, and an LSN plus 1 of a commit of 0.4.
 - The include cycles remain, and the build does not enforce the order within the coordinator, the participant or the executor.
   `SessionContext` is partly split, and `ShardParticipant` is not. The four wide headers are unchanged.
 - The fields of tables are still in `RelationDescriptor`. Query compilation and two DDL paths do not use `resolve_and_lock`.
-  The binder keeps two rules for views of 0.2, an old interval cast, and its tolerance of definitions that do not bind.
-- `.ci/run` with an empty compiler cache probably exceeds 35 minutes. Its longest parts are clang-tidy, and `IndexBackfill` and `StagedRewriteFaults` with sanitizers.
+- `.ci/run` with an empty compiler cache probably exceeds 35 minutes. Its longest parts are clang-tidy, and the build and simulations with sanitizers.
 - Unity builds hide missing includes, which broke the release build twice.
 - About 180 tests are `exclusive`, including five large restores. The new schedule of CI has not run on 2 cores.
 
@@ -183,8 +183,7 @@ the overloads of a backup of 0.4, and an LSN plus 1 of a commit of 0.4.
 - No object exceeds 2 GiB, so there are no multipart uploads.
 - All blocks pass through one process, so throughput does not add up over workers: 40 of them saved 37 to 83 MB/s to S3. `backup --base` reads every row.
 - `--to-time` is exact only to the precision of cluster time.
-- The archive has no simulation test, and its S3 tests are skipped without micromamba. Untested: a gap from low disk space, sequences without
-  time leases, and steps of the coordinators' clocks.
+- The archive has no simulation test, and its S3 tests are skipped without micromamba. Untested: a gap from low disk space, and steps of the coordinators' clocks.
 
 ## Applications
 
