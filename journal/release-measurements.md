@@ -291,3 +291,16 @@ The last column has the lookups/s of the reader in its two runs.
 
 With all three, c1aaa509 averages 160,400. Alone, it averages 154,900, and 41feb25b 160,700. So the quorum's price is within the noise on one machine.
 The role's share of 91% may be an effect of its position in the order, since the role with a reader and a slot loses nothing; no other order was run.
+
+### Hot rows on c1aaa509
+
+Three further runs of about 4 minutes had 31, 14 and 52 s of waiting for the host. [Performance](../docs/performance.md#hot-rows) has the on-sale of the first and the ledgers
+of the second, which made no exclusive increment. In the on-sale, the busiest thread took 28.8 µs per checkout, and a sold-out `CALL` ran 70,964 times per second.
+In the third, `bench/run locks/busy_table_ddl --repeats 1 --interval 4` was ended after 80 s, before the first sample of its 18,000 connections, so it has no result.
+
+Each run also offered 4,116 transactions/s on hot rows, with 3,000 connections and a round trip of 7.2 ms, to three clusters side by side: with procedures, `speculate.sql` and `escrow.sql`.
+A separate load generator was used. All nine clusters served at least 99% of that rate within 4 s of a cold start, a seller's row held for 5 s, a coordinator paused for 3 s, a price change,
+and `ADD COLUMN`, which took 0.61 to 0.68 s at 48 to 55% of the rate. A timeout of 185 s ended all nine before a result for the next trigger, a move. The sell-out, the failover and the audit did not run.
+
+With the primary of shard 0 paused for 80 ms in each second, updates on other workers had a p99 of 5, 4 and 106 ms as an ordinary role, and 4, 4 and 92 ms as the superuser.
+That cluster had two cores. The cause of the third run's latency is unknown.
