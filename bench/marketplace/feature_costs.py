@@ -11,7 +11,7 @@ from contextlib import ExitStack, contextmanager
 from common.cluster_setup import (
     add_core_arguments, create_application_role, get_endpoints, run_default_cluster,
 )
-from harness.programs import run_tessera
+from harness.programs import run_program, run_tessera
 from marketplace.change_feed import CLIENT
 from marketplace.main_job import WARMUP_SECONDS
 from marketplace.mix_targets import PEAK_FLAGS, run_mix
@@ -51,10 +51,9 @@ def main() -> None:
         for name in RUNS:
             with ExitStack() as cleanup:
                 if "slot" in name:
-                    subprocess.run([*CLIENT, "--create-slot", "--plugin=pgoutput"],
-                                   env=environment, check=True)
-                    cleanup.callback(subprocess.run, [*CLIENT, "--drop-slot"],
-                                     env=environment, check=True)
+                    run_program(*CLIENT, "--create-slot", "--plugin=pgoutput",
+                                environment=environment)
+                    cleanup.callback(run_program, *CLIENT, "--drop-slot", environment=environment)
                 if "reader" in name:
                     cleanup.enter_context(run_reader(environment))
                 run_mix(role_endpoints if "role" in name else endpoints, name, PEAK_FLAGS,
