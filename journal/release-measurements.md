@@ -301,6 +301,7 @@ In the third, `bench/run locks/busy_table_ddl --repeats 1 --interval 4` was ende
 Each run also offered 4,116 transactions/s on hot rows, with 3,000 connections and a round trip of 7.2 ms, to three clusters side by side: with procedures, `speculate.sql` and `escrow.sql`.
 A separate load generator was used. All nine clusters served at least 99% of that rate within 4 s of a cold start, a seller's row held for 5 s, a coordinator paused for 3 s, a price change,
 and `ADD COLUMN`, which took 0.61 to 0.68 s at 48 to 55% of the rate. A timeout of 185 s ended all nine before a result for the next trigger, a move. The sell-out, the failover and the audit did not run.
+On e98c3957, each form then recovered once from `ADD COLUMN`, a move, a sell-out and a failover, at 1,482 transactions/s with a round trip of 20 ms. Those audits were exact.
 
 With the primary of shard 0 paused for 80 ms in each second, updates on other workers had a p99 of 5, 4 and 106 ms as an ordinary role, and 4, 4 and 92 ms as the superuser.
 That cluster had two cores. The cause of the third run's latency is unknown.

@@ -8,9 +8,9 @@
 
 - **Interactive transactions on default tables** serve 5,000/s on 40 workers, against a target of 6,500. A checkout holds its row for 4.5 round trips between nodes. [Overlapping the `COMMIT`'s round with `PREPARE`](hot-rows.md) could gain up to 45%.
 - **`ADD COLUMN`** paused 40 workers for 0.5 to 1.2 s with 8,400 connections. It also waits for a hot row's whole exclusive queue.
-- **The on-sale** needs 17 µs per checkout on the hot shard's loop for 60,000/s. [Performance](../docs/performance.md) has the rate, and the effect of a spike.
-- Not measured: 102 workers, and a sell-out on separate machines.
-- **Counters** with upserts or statement triggers [miss 1.5 times PostgreSQL](ledger-claims.md), because of their round trips. `nextval` after an increment, `UPDATE ... FROM`, deferred constraints, `NOTIFY` and tables with `UPDATE` row triggers still lock exclusively.
+- **The on-sale** reaches 33,000 checkouts/s against 60,000. The hot shard's loop takes 29 µs for each, and needs 17. "Sold out" costs 1.5 reads.
+- Not measured: 102 workers, a sell-out on separate machines, DDL beside 18,000 connections on a release build, and three passes in a row of the move, sell-out and failover triggers.
+- [Ledgers and counters](ledger-claims.md) meet their target, but `nextval` after an increment, `UPDATE ... FROM`, deferred constraints, `NOTIFY` and tables with `UPDATE` row triggers still lock exclusively.
 - With `speculative_increments`, lock probes get 40001 for uncontended rows too, where 0.8 answered.
 - Trap 2 and the in-flight commit of trap 9 have tests but no failing mutation. Most directed fault scenarios use exclusive increments, so claims meet faults mainly in `ClaimFaults`, `LedgerClaimFaults` and `faults.runner --sales`.
 
